@@ -64,6 +64,7 @@ class ArchitectureTest {
     "io.tenure.cluster",
     "io.tenure.code",
     "io.tenure.flow",
+    "io.tenure.raft.core",
     "io.tenure.yjs",
     "io.tenure.store.directory",
     "io.tenure.store.export",

@@ -7,7 +7,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import io.tenure.kv.DiskException;
 import io.tenure.kv.Folders;
 import io.tenure.raft.election.RestartGate;
-import io.tenure.raft.election.RestartGate.Position;
+import io.tenure.raft.core.Position;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;

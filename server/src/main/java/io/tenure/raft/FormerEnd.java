@@ -1,7 +1,7 @@
 package io.tenure.raft;
 
 import io.tenure.kv.Folders;
-import io.tenure.raft.election.RestartGate.Position;
+import io.tenure.raft.core.Position;
 import io.tenure.raft.log.LogSurvey;
 import io.tenure.raft.log.Stretch;
 import java.io.IOException;

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.protobuf.ByteString;
 import io.tenure.kv.DiskException;
 import io.tenure.kv.Folders;
-import io.tenure.raft.election.RestartGate.Position;
+import io.tenure.raft.core.Position;
 import io.tenure.raft.election.Testimony;
 import io.tenure.raft.log.LogSurvey;
 import io.tenure.raft.log.PrecedingTerms;

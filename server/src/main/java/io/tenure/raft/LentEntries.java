@@ -1,6 +1,6 @@
 package io.tenure.raft;
 
-import io.tenure.raft.election.RestartGate.Position;
+import io.tenure.raft.core.Position;
 import io.tenure.raft.log.SetAsideLog;
 import io.tenure.wire.RaftMessage.FormerEntries;
 import io.tenure.wire.RaftMessage.FormerEntriesDeclined;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tenure.kv.DiskException;
 import io.tenure.kv.Folders;
-import io.tenure.raft.election.RestartGate.Position;
+import io.tenure.raft.core.Position;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

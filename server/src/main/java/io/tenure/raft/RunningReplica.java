@@ -7,7 +7,7 @@ import io.tenure.raft.election.Incarnations.Verdict;
 import io.tenure.raft.election.LoneSurvivor;
 import io.tenure.raft.election.OrderlyStop;
 import io.tenure.raft.election.RestartGate;
-import io.tenure.raft.election.RestartGate.Position;
+import io.tenure.raft.core.Position;
 import io.tenure.raft.election.RestartGate.Standing;
 import io.tenure.raft.election.Testimony;
 import io.tenure.raft.election.Testimony.Memory;

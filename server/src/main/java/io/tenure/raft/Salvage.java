@@ -4,7 +4,7 @@ import io.tenure.kv.DiskException;
 import io.tenure.kv.Folders;
 import io.tenure.kv.Rocks;
 import io.tenure.kv.RocksTable;
-import io.tenure.raft.election.RestartGate.Position;
+import io.tenure.raft.core.Position;
 import io.tenure.raft.log.LogRepair;
 import io.tenure.raft.log.LogSurvey;
 import io.tenure.raft.log.PrecedingTerms;

@@ -15,7 +15,7 @@ import com.google.protobuf.Message;
 import io.tenure.raft.election.CommittedEntries;
 import io.tenure.raft.election.ElectionTimer;
 import io.tenure.raft.election.RestartGate;
-import io.tenure.raft.election.RestartGate.Position;
+import io.tenure.raft.core.Position;
 import io.tenure.raft.jraft.RaftCalls;
 import io.tenure.raft.jraft.Responder;
 import io.tenure.raft.log.LogMatching;
@@ -131,7 +131,7 @@ final class Voter {
         case TIMEOUT_NOW -> standNow(TimeoutNowRequest.parseFrom(body), responder);
         case INSTALL_CHECKPOINT -> install(InstallSnapshotRequest.parseFrom(body), responder);
         case DELIVERY_CHECK -> responder.sendResponse(Empty.getDefaultInstance());
-        case UNKNOWN, UNRECOGNIZED -> responder.sendResponse(Responder.refusal("unknown request"));
+        default -> responder.sendResponse(Responder.refusal("unknown request"));
       }
     } catch (IOException e) {
       responder.sendResponse(Responder.refusal("malformed request"));

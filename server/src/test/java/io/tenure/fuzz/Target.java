@@ -9,6 +9,7 @@ import io.tenure.edge.http.HttpFuzzer;
 import io.tenure.edge.http.SocketFuzzer;
 import io.tenure.host.idempotency.FingerprintsFuzzer;
 import io.tenure.net.LinkFuzzer;
+import io.tenure.raft.core.CallsFuzzer;
 import io.tenure.runtime.ArgumentsFuzzer;
 import io.tenure.security.tokens.TokenFuzzer;
 import io.tenure.store.shard.LoggedEntryFuzzer;
@@ -37,6 +38,7 @@ enum Target {
   FINGERPRINTS(FingerprintsFuzzer.class, FingerprintsFuzzer::fuzzerTestOneInput),
   BACKUP(BackupFuzzer.class, BackupFuzzer::fuzzerTestOneInput),
   ENTRY(LoggedEntryFuzzer.class, LoggedEntryFuzzer::fuzzerTestOneInput),
+  APPEND(CallsFuzzer.class, CallsFuzzer::fuzzerTestOneInput),
   LINK(LinkFuzzer.class, LinkFuzzer::fuzzerTestOneInput);
 
   private static final Pattern ESCAPE = Pattern.compile("\\\\(r|n|x\\p{XDigit}{2})");

@@ -2,7 +2,7 @@ package io.tenure.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.raft.election.RestartGate.Position;
+import io.tenure.raft.core.Position;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,8 +4,8 @@ import static java.util.stream.Collectors.joining;
 
 import io.tenure.raft.Placement;
 import io.tenure.raft.ReplicaId;
+import io.tenure.raft.core.Position;
 import io.tenure.raft.election.Testimony.Hearsay;
-import io.tenure.wire.RaftMessage.LogEnd;
 import io.tenure.wire.Terms;
 import java.util.List;
 import java.util.Optional;
@@ -37,28 +37,6 @@ import java.util.stream.Stream;
  * testing/models/restart.pml} and {@code testing/models/moves.pml} check its rules.
  */
 public final class RestartGate {
-  /** The last entry of a log, ordered as Raft orders logs. */
-  public record Position(long term, long index) implements Comparable<Position> {
-    public static final Position EMPTY = new Position(0, 0);
-
-    public static Position of(LogEnd end) {
-      return new Position(end.getTerm(), end.getIndex());
-    }
-
-    public LogEnd toLogEnd() {
-      return LogEnd.newBuilder().setTerm(term).setIndex(index).build();
-    }
-
-    @Override
-    public int compareTo(Position other) {
-      return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);
-    }
-
-    boolean isBelow(Position other) {
-      return compareTo(other) < 0;
-    }
-  }
-
   /**
    * What a replica says of itself.
    *
@@ -340,7 +318,7 @@ public final class RestartGate {
     if (mayStand()) {
       return Optional.empty();
     }
-    String catchingUp = "Catching up to index %d".formatted(floor.index);
+    String catchingUp = "Catching up to index %d".formatted(floor.index());
     if (!admitted) {
       return Optional.of(describe(obstacle()));
     } else if (!isOverdue()) {
@@ -455,8 +433,8 @@ public final class RestartGate {
     known.addAll(testimony.standing().voters);
     known.addAll(testimony.standing().oldVoters);
     Position heard = testimony.hearsay().committed();
-    committedIndex = Math.max(committedIndex, Math.max(testimony.committedIndex(), heard.index));
-    committedTerm = Math.max(committedTerm, Math.max(testimony.committedTerm(), heard.term));
+    committedIndex = Math.max(committedIndex, Math.max(testimony.committedIndex(), heard.index()));
+    committedTerm = Math.max(committedTerm, Math.max(testimony.committedTerm(), heard.term()));
     if (!admitted) {
       highestTerm = Math.max(highestTerm, testimony.standing().term);
     }
@@ -478,7 +456,7 @@ public final class RestartGate {
     if (!members().allMatch(member -> member.equals(self) || round.hasHeard(member))) {
       logTermAtFirstHearing = -1;
     } else if (logTermAtFirstHearing < 0) {
-      logTermAtFirstHearing = round.highest().log.term;
+      logTermAtFirstHearing = round.highest().log.term();
     }
     if (isProbing()) {
       // Each complete round is safe by itself, so the lowest will do. A floor that was only ever in
@@ -508,8 +486,8 @@ public final class RestartGate {
       highestTerm += Terms.SKIPPED_BY_VOUCH + Math.floorMod(nonce, Terms.SKIPPED_BY_VOUCH);
     }
     // Entries that an operator has given up must not hold back the peers that restart later.
-    committedIndex = Math.min(committedIndex, highest.index);
-    committedTerm = Math.min(committedTerm, highest.term);
+    committedIndex = Math.min(committedIndex, highest.index());
+    committedTerm = Math.min(committedTerm, highest.term());
     floor = highest;
     admitted = true;
   }

@@ -3,7 +3,7 @@ package io.tenure.raft.election;
 import static java.util.stream.Collectors.toSet;
 
 import io.tenure.raft.ReplicaId;
-import io.tenure.raft.election.RestartGate.Position;
+import io.tenure.raft.core.Position;
 import io.tenure.raft.election.RestartGate.Standing;
 import io.tenure.wire.RaftMessage;
 import java.util.List;

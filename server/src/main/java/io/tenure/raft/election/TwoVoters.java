@@ -1,7 +1,7 @@
 package io.tenure.raft.election;
 
 import io.tenure.raft.ReplicaId;
-import io.tenure.raft.election.RestartGate.Position;
+import io.tenure.raft.core.Position;
 import io.tenure.raft.election.RestartGate.Standing;
 import java.util.List;
 import java.util.Optional;

@@ -1,7 +1,7 @@
 package io.tenure.raft.election;
 
 import io.tenure.raft.ReplicaId;
-import io.tenure.raft.election.RestartGate.Position;
+import io.tenure.raft.core.Position;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;

@@ -30,7 +30,7 @@ import com.alipay.sofa.jraft.util.ThreadId;
 import io.tenure.raft.ReplicaId;
 import io.tenure.raft.SharedRoom;
 import io.tenure.raft.election.JointConsensus;
-import io.tenure.raft.election.RestartGate.Position;
+import io.tenure.raft.core.Position;
 import io.tenure.raft.election.RestartGate.Standing;
 import io.tenure.raft.snapshot.CommitPoint;
 import java.lang.reflect.Method;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.raft.Placement;
 import io.tenure.raft.ReplicaId;
-import io.tenure.raft.election.RestartGate.Position;
+import io.tenure.raft.core.Position;
 import io.tenure.raft.election.RestartGate.Standing;
 import io.tenure.raft.election.Testimony.Memory;
 import io.tenure.wire.Terms;

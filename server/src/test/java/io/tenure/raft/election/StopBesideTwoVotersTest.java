@@ -3,7 +3,7 @@ package io.tenure.raft.election;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.raft.ReplicaId;
-import io.tenure.raft.election.RestartGate.Position;
+import io.tenure.raft.core.Position;
 import io.tenure.raft.election.RestartGate.Standing;
 import java.util.List;
 import org.junit.jupiter.api.Test;
