@@ -1,5 +1,6 @@
 package io.tenure.raft;
 
+import io.tenure.raft.core.Position;
 import io.tenure.raft.election.CommittedEntries;
 import io.tenure.raft.election.CommittedEntries.Mark;
 import io.tenure.raft.election.ForgetfulPair;
@@ -7,7 +8,6 @@ import io.tenure.raft.election.Incarnations.Verdict;
 import io.tenure.raft.election.LoneSurvivor;
 import io.tenure.raft.election.OrderlyStop;
 import io.tenure.raft.election.RestartGate;
-import io.tenure.raft.core.Position;
 import io.tenure.raft.election.RestartGate.Standing;
 import io.tenure.raft.election.Testimony;
 import io.tenure.raft.election.Testimony.Memory;

@@ -139,7 +139,9 @@ public final class Raft {
   /** What was on its way to this node will not be answered. */
   public void linkLost(String node) {
     if (roles.leading != null) {
-      roles.leading.feeds.all.stream().filter(it -> it.peer.node().equals(node)).forEach(Feed::pause);
+      roles.leading.feeds.all.stream()
+          .filter(it -> it.peer.node().equals(node))
+          .forEach(Feed::pause);
     }
   }
 

@@ -40,7 +40,8 @@ final class Tail {
   List<Entry> upTo(int mostBytes, long first, long last) {
     long index = first;
     long bytes = Calls.bytesOf(entries.get(offsetOf(first)));
-    while (index < last && (bytes += Calls.bytesOf(entries.get(offsetOf(index + 1)))) <= mostBytes) {
+    while (index < last
+        && (bytes += Calls.bytesOf(entries.get(offsetOf(index + 1)))) <= mostBytes) {
       index++;
     }
     return between(first, index);
@@ -56,10 +57,14 @@ final class Tail {
     firstIndex = index;
   }
 
-  /** Drops its oldest entries, none beyond this index, until it holds no more than so many bytes. */
+  /**
+   * Drops its oldest entries, none beyond this index, until it holds no more than so many bytes.
+   */
   void shrinkTo(long mostBytes, long lastDroppable) {
     int count = 0;
-    for (long bytes = heldBytes; bytes > mostBytes && firstIndex + count <= lastDroppable; count++) {
+    for (long bytes = heldBytes;
+        bytes > mostBytes && firstIndex + count <= lastDroppable;
+        count++) {
       bytes -= bytesOf(entries.get(count));
     }
     remove(0, count);

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tenure.wire.RaftMessage.Call;
 
-/** Any bytes as the body of an append. They are refused, or else are entries that encode to them. */
+/**
+ * Any bytes as the body of an append. They are refused, or else are entries that encode to them.
+ */
 public final class CallsFuzzer {
   private CallsFuzzer() {}
 

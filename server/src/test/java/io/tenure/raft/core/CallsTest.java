@@ -40,7 +40,8 @@ class CallsTest {
     assertRefused(sealed(append.clone().setTerm(2)), "impossible term");
     assertRefused(sealed(append.clone().setTerm(Long.MAX_VALUE)), "impossible term");
     assertRefused(sealed(append.clone().setBody(append.getBody().substring(0, 20))), "ends within");
-    assertRefused(sealed(append.clone().setKind(Call.Kind.INSTALL_CHECKPOINT).clearBody()), "voters");
+    assertRefused(
+        sealed(append.clone().setKind(Call.Kind.INSTALL_CHECKPOINT).clearBody()), "voters");
   }
 
   @Test
@@ -58,6 +59,8 @@ class CallsTest {
   }
 
   private static void assertRefused(Call call, String why) {
-    assertThatIllegalArgumentException().isThrownBy(() -> Calls.check(call)).withMessageContaining(why);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Calls.check(call))
+        .withMessageContaining(why);
   }
 }

@@ -70,7 +70,8 @@ final class Invariants {
     require(
         saved.term() > voting.term || saved.equals(new Vote(voting.term, Optional.of(candidate))),
         "a vote is sent before it is saved");
-    require(votes.computeIfAbsent(voting, _ -> candidate).equals(candidate), "a replica votes twice");
+    require(
+        votes.computeIfAbsent(voting, _ -> candidate).equals(candidate), "a replica votes twice");
   }
 
   void applied(Member member, List<Entry> entries, long lastIndex) {
@@ -81,7 +82,8 @@ final class Invariants {
         commit(new Commit(entry, member.raft.term()), member);
       }
       require(
-          commits.get((int) entry.index() - 1).entry.equals(entry), "different entries are applied");
+          commits.get((int) entry.index() - 1).entry.equals(entry),
+          "different entries are applied");
     }
   }
 
@@ -96,7 +98,8 @@ final class Invariants {
     }
     possible.add(member.raft.log().newestVoters().voters());
     require(
-        possible.stream().anyMatch(it -> isOnMost(it.current(), entry) && isOnMost(it.old(), entry)),
+        possible.stream()
+            .anyMatch(it -> isOnMost(it.current(), entry) && isOnMost(it.old(), entry)),
         "an entry is committed that no quorum has on disk");
     commits.add(commit);
     if (entry.namesVoters() && !entry.voters().equals(voters)) {
@@ -107,7 +110,8 @@ final class Invariants {
 
   private boolean isOnMost(List<ReplicaId> set, Entry entry) {
     return set.isEmpty()
-        || 2 * set.stream().filter(it -> circle.members.get(it).disk.has(entry)).count() > set.size();
+        || 2 * set.stream().filter(it -> circle.members.get(it).disk.has(entry)).count()
+            > set.size();
   }
 
   void installed(Member member, Checkpoint checkpoint) {

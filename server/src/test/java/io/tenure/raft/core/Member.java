@@ -74,7 +74,8 @@ final class Member implements Peers, Listener {
 
   /** Returns whether the disk had anything to do. */
   boolean finishDiskWork() {
-    boolean hadWork = !disk.voteSteps.isEmpty() || !disk.logSteps.isEmpty() || !disk.reads.isEmpty();
+    boolean hadWork =
+        !disk.voteSteps.isEmpty() || !disk.logSteps.isEmpty() || !disk.reads.isEmpty();
     while (!disk.voteSteps.isEmpty()) {
       disk.voteSteps.remove().accept(raft);
     }

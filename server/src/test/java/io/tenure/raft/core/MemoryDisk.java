@@ -31,7 +31,8 @@ final class MemoryDisk implements Disk {
   }
 
   boolean has(Entry entry) {
-    return entry.index() <= checkpoint.index() || between(entry.index(), entry.index()).contains(entry);
+    return entry.index() <= checkpoint.index()
+        || between(entry.index(), entry.index()).contains(entry);
   }
 
   List<Entry> between(long first, long last) {
@@ -58,7 +59,9 @@ final class MemoryDisk implements Disk {
   @Override
   public void save(Vote next) {
     notes.accept(
-        "saves term " + next.term() + next.candidate().map(it -> " and a vote for " + it).orElse(""));
+        "saves term "
+            + next.term()
+            + next.candidate().map(it -> " and a vote for " + it).orElse(""));
     voteSteps.add(
         raft -> {
           vote = next;

@@ -37,7 +37,9 @@ final class Script {
           run(command.split(" ", -1));
           settle();
         }
-        Stream.ofNullable(circle.transcript).flatMap(List::stream).forEach(it -> played.add("  " + it));
+        Stream.ofNullable(circle.transcript)
+            .flatMap(List::stream)
+            .forEach(it -> played.add("  " + it));
       }
     }
     return played;
@@ -59,7 +61,8 @@ final class Script {
         raft.askForPreVotes(now);
       }
       case "proposes" -> rest.forEach(it -> propose(raft, it));
-      case "beats" -> raft.beat(circle.nowNanos += millis(rest.isEmpty() ? "200" : rest.getFirst()));
+      case "beats" ->
+          raft.beat(circle.nowNanos += millis(rest.isEmpty() ? "200" : rest.getFirst()));
       case "beats-at-distances" -> beatAtDistances(member, rest);
       case "waits" -> circle.nowNanos += millis(rest.getFirst());
       case "changes-voters-to" -> raft.changeVoters(named, now);
@@ -113,6 +116,8 @@ final class Script {
     leader.raft.beat(begunNanos);
     leader.flush();
     deliverAll();
+    circle.running().forEach(Member::flush);
+    circle.running().forEach(Member::finishDiskWork);
     circle.running().forEach(Member::flush);
     for (String roundTrip : roundTrips) {
       circle.nowNanos = begunNanos + millis(roundTrip);

@@ -130,7 +130,9 @@ public final class Storm implements LongFunction<Map<String, Integer>> {
         deliver(letter);
       } else if (!chance(deliveryRate)) {
         circle.letters.add(letter);
-      } else if (!chance(lossRate) && !cutOff.contains(letter.from()) && !cutOff.contains(letter.to())) {
+      } else if (!chance(lossRate)
+          && !cutOff.contains(letter.from())
+          && !cutOff.contains(letter.to())) {
         deliver(letter);
         if (chance(0.05)) {
           circle.letters.add(letter);
