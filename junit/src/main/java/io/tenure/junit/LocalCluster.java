@@ -26,7 +26,7 @@ import io.tenure.wire.Group;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.ObjectNames;
-import io.tenure.wire.Operation;
+import io.tenure.wire.Operations;
 import io.tenure.wire.PresenceReport;
 import io.tenure.wire.Question;
 import io.tenure.wire.Reply;
@@ -289,12 +289,12 @@ final class LocalCluster {
   private BatchResult apply(Batch batch) {
     BatchResult.Builder result =
         BatchResult.newBuilder().setShard(SHARD).setTenancy(TENANCY).setNumber(batch.getNumber());
-    for (Operation operation : batch.getOperationsList()) {
-      String object = operation.getObject();
-      if (operation.hasClaim()) {
+    for (Operations.Step operation : Operations.of(batch)) {
+      String object = operation.object();
+      if (operation.other().hasClaim()) {
         result.addClaims(stored(object).claim(TENANCY).setObject(object));
-      } else if (operation.hasCommit()) {
-        stored(object).apply(operation.getCommit());
+      } else if (operation.isCommit()) {
+        stored(object).apply(operation.commit());
         if (stored(object).outbox().getItems() > 0) {
           withOutbox.add(object);
         } else {

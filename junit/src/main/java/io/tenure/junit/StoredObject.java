@@ -40,15 +40,18 @@ final class StoredObject {
   }
 
   void apply(Commit commit) {
-    lease.setSequence(commit.getSequence());
-    if (commit.getDeletesObject()) {
+    lease.setSequence(commit.sequence());
+    if (commit.deletesObject()) {
       rows.headMap(StateKeys.LASTING).clear();
     }
-    commit.getClearsList().forEach(keys -> rows.subMap(keys.getFrom(), keys.getTo()).clear());
     commit
-        .getWritesList()
+        .rare()
+        .getClearsList()
+        .forEach(keys -> rows.subMap(keys.getFrom(), keys.getTo()).clear());
+    commit
+        .copyOfWrites()
         .forEach(write -> rows.compute(write.getKey(), (_, _) -> write.hasValue() ? write : null));
-    events.addAll(commit.getEventsList());
+    events.addAll(commit.copyOfEvents());
   }
 
   OutboxHead outbox() {

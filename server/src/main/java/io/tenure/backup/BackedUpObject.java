@@ -1,6 +1,7 @@
 package io.tenure.backup;
 
 import com.google.protobuf.ByteString;
+import io.tenure.legacy.OldCommits;
 import io.tenure.store.shard.MovedObjects;
 import io.tenure.store.shard.PieceState;
 import io.tenure.wire.Commit;
@@ -75,9 +76,9 @@ final class BackedUpObject {
       return;
     }
     Commit last = decidedCommitIn(ByteString.copyFrom(prepared.values()));
-    lastEvent += last.getEventsCount();
+    lastEvent += last.eventCount();
     Map<ByteString, Entry> lastWrites = new HashMap<>();
-    last.getWritesList().forEach(write -> lastWrites.put(write.getKey(), write));
+    last.copyOfWrites().forEach(write -> lastWrites.put(write.getKey(), write));
     forEachRowIn(
         scratch,
         row -> {
@@ -119,16 +120,16 @@ final class BackedUpObject {
       forEachStoredRow(
           id.getRoot(), row -> isDecided.compareAndSet(false, row.getKey().equals(decision)));
     }
-    return isDecided.get() ? prepared.getCommit() : Commit.getDefaultInstance();
+    return isDecided.get() ? OldCommits.commitOf(prepared) : Commit.EMPTY;
   }
 
   private static boolean clears(Commit commit, ByteString key) {
-    for (KeyRange range : commit.getClearsList()) {
+    for (KeyRange range : commit.rare().getClearsList()) {
       if (ORDER.compare(range.getFrom(), key) <= 0 && ORDER.compare(key, range.getTo()) < 0) {
         return true;
       }
     }
-    return commit.getDeletesObject();
+    return commit.deletesObject();
   }
 
   /** The visitor runs on one thread at a time. */

@@ -1,6 +1,7 @@
 package io.tenure.group;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 
@@ -14,6 +15,17 @@ public final class Records {
       return parser.parseFrom(stored == null ? new byte[0] : stored);
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("a stored record is unreadable", e);
+    }
+  }
+
+  /** The result's fields of bytes are views of the entry, so whoever keeps one keeps all of it. */
+  public static <T> T parseSharing(Parser<T> parser, ByteString logged) {
+    CodedInputStream input = logged.newCodedInput();
+    input.enableAliasing(true);
+    try {
+      return parser.parseFrom(input);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a log entry is unreadable", e);
     }
   }
 

@@ -8,6 +8,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.tenure.wire.FieldCount;
 import io.tenure.wire.FrameKinds;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -73,6 +73,24 @@ public final class Keys {
     return bytes;
   }
 
+  /**
+   * Writes the 16 bytes of a UUIDv7 that is in small letters. For any other key it returns false,
+   * and what it has written means nothing.
+   */
+  static boolean tryToPack(String key, byte[] into, int start) {
+    if (timeOf(key) == NO_TIME) {
+      return false;
+    }
+    int commonBits = -1;
+    for (int i = 0, at = 0; at < SHAPE.length(); i++, at += 2) {
+      at += SHAPE.charAt(at) == '-' ? 1 : 0;
+      commonBits &= key.charAt(at) & key.charAt(at + 1);
+      into[start + i] = (byte) (digitAt(key, at) << 4 | digitAt(key, at + 1));
+    }
+    // Digits have the bit that makes a letter small.
+    return (commonBits & ('a' ^ 'A')) != 0;
+  }
+
   private static int digitAt(String key, int position) {
     return VALUES[position * ASCII + key.charAt(position)];
   }

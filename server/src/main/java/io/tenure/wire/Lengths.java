@@ -1,5 +1,7 @@
 package io.tenure.wire;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 
 /**
@@ -28,8 +30,17 @@ public final class Lengths {
     return text.length() <= LONGEST_TEXT_CHARS;
   }
 
+  /** The same for UTF-8. */
+  public static boolean fits(byte[] text, int from, int to) {
+    return to - from <= LONGEST_TEXT_CHARS || fits(new String(text, from, to - from, UTF_8));
+  }
+
   /** For a key within an object's state, or a bound of a range of them. */
   public static boolean fits(ByteString stateKey) {
-    return stateKey.size() <= LONGEST_STATE_KEY_BYTES;
+    return fitsStateKey(stateKey.size());
+  }
+
+  public static boolean fitsStateKey(int bytes) {
+    return bytes <= LONGEST_STATE_KEY_BYTES;
   }
 }

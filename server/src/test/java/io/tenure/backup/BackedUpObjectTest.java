@@ -9,8 +9,8 @@ import io.tenure.admin.AdminCredentials;
 import io.tenure.admin.RestoreClient;
 import io.tenure.backup.storage.FolderStorage;
 import io.tenure.legacy.EarlierFormats;
+import io.tenure.legacy.ProtoCommit;
 import io.tenure.wire.ClusterMap;
-import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.Formats;
@@ -153,11 +153,13 @@ class BackedUpObjectTest {
     PreparedCommit prepared =
         PreparedCommit.newBuilder()
             .setTransaction(TransactionId.newBuilder().setRoot("t/root").setAttempt(ATTEMPT))
-            .setCommit(
-                Commit.newBuilder()
+            .setOldCommit(
+                ProtoCommit.newBuilder()
                     .addWrites(Entry.newBuilder().setKey(bytes("a")).setValue(bytes("new")))
                     .addWrites(Entry.newBuilder().setKey(bytes("b")))
-                    .addClears(KeyRange.newBuilder().setFrom(bytes("m")).setTo(bytes("z"))))
+                    .addClears(KeyRange.newBuilder().setFrom(bytes("m")).setTo(bytes("z")))
+                    .build()
+                    .toByteString())
             .build();
     Map<ByteString, ByteString> rows = new HashMap<>();
     List.of("a", "b", "m", "z").forEach(key -> rows.put(bytes(key), bytes("old")));

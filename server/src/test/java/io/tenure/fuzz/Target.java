@@ -11,7 +11,8 @@ import io.tenure.host.idempotency.FingerprintsFuzzer;
 import io.tenure.net.LinkFuzzer;
 import io.tenure.runtime.ArgumentsFuzzer;
 import io.tenure.security.tokens.TokenFuzzer;
-import io.tenure.store.shard.LoggedEntryFuzzer;
+import io.tenure.store.shard.BatchFuzzer;
+import io.tenure.store.shard.OldEntryFuzzer;
 import io.tenure.telemetry.TraceFuzzer;
 import io.tenure.yjs.YjsFuzzer;
 import java.io.IOException;
@@ -36,7 +37,8 @@ enum Target {
   ARGUMENTS(ArgumentsFuzzer.class, ArgumentsFuzzer::fuzzerTestOneInput),
   FINGERPRINTS(FingerprintsFuzzer.class, FingerprintsFuzzer::fuzzerTestOneInput),
   BACKUP(BackupFuzzer.class, BackupFuzzer::fuzzerTestOneInput),
-  ENTRY(LoggedEntryFuzzer.class, LoggedEntryFuzzer::fuzzerTestOneInput),
+  BATCH(BatchFuzzer.class, BatchFuzzer::fuzzerTestOneInput),
+  ENTRY(OldEntryFuzzer.class, OldEntryFuzzer::fuzzerTestOneInput),
   LINK(LinkFuzzer.class, LinkFuzzer::fuzzerTestOneInput);
 
   private static final Pattern ESCAPE = Pattern.compile("\\\\(r|n|x\\p{XDigit}{2})");

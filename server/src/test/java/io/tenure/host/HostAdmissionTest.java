@@ -11,6 +11,7 @@ import io.tenure.loop.ManualLoop;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
 import io.tenure.runtime.Turns;
+import io.tenure.wire.Batches;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Order;
@@ -112,7 +113,7 @@ class HostAdmissionTest {
     host.hear(ClaimAhead.newBuilder().setShard(StubbedHost.SHARD).setObject("counter/b").build());
     add("counter/c");
 
-    assertThat(host.batches).flatMap(it -> it.getOperationsList()).noneMatch(it -> it.hasClaim());
+    assertThat(host.batches).flatMap(it -> Batches.operationsOf(it)).noneMatch(it -> it.hasClaim());
     assertThat(tickets).isEmpty();
     host.layout = whole;
     add("counter/c");

@@ -49,7 +49,7 @@ class LazyStateTest {
       boolean storageStalls = seed % 2 == 1 && call % 500 < 100;
       while (!storageStalls && !onTheirWay.isEmpty() && random.nextInt(5) < 3) {
         storage.write(onTheirWay.element());
-        applied = onTheirWay.remove().getSequence();
+        applied = onTheirWay.remove().sequence();
       }
       if (random.nextInt(10) == 0) {
         live.emptyCache(applied);
@@ -71,7 +71,7 @@ class LazyStateTest {
     for (int size = 1; size < 50; size++) {
       Turn append = live.newTurn();
       append.put(key(size - 1), key(size));
-      live.committed(live.nextCommit().addAllWrites(append.writes()).build(), size);
+      live.committed(live.begin(Commit.newBuilder()).writeAll(append.writes()).build(), size);
       Turn read = live.newTurn();
       try {
         assertThat(read.range(key(0), key(size), size + 1, false)).hasSize(size);
@@ -88,7 +88,7 @@ class LazyStateTest {
     for (int size = 1; size < 1000; size++) {
       Turn append = live.newTurn();
       append.put(key(size - 1), filler(200));
-      Commit commit = live.nextCommit().addAllWrites(append.writes()).build();
+      Commit commit = live.begin(Commit.newBuilder()).writeAll(append.writes()).build();
       live.committed(commit, size);
       storage.write(commit);
       live.trimCache(size, () -> true);
@@ -110,7 +110,7 @@ class LazyStateTest {
     for (int batch = 1; batch <= 100; batch++) {
       Turn write = live.newTurn();
       write.put(key(batch), filler(1000));
-      live.committed(live.nextCommit().addAllWrites(write.writes()).build(), batch);
+      live.committed(live.begin(Commit.newBuilder()).writeAll(write.writes()).build(), batch);
       live.trimCache(0, () -> true);
     }
 
@@ -129,10 +129,10 @@ class LazyStateTest {
         continue;
       }
       if (commits) {
-        Commit.Builder next = live.nextCommit();
+        Commit.Builder next = live.begin(Commit.newBuilder());
         turn.addTo(next);
         Commit commit = next.build();
-        live.committed(commit, commit.getSequence());
+        live.committed(commit, commit.sequence());
         onTheirWay.add(commit);
         model = expected;
       }

@@ -9,6 +9,7 @@ import io.tenure.flow.NodeBudget;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
+import io.tenure.legacy.ProtoOperation;
 import io.tenure.loop.Loop;
 import io.tenure.quillroom.Board;
 import io.tenure.quillroom.Chat;
@@ -20,6 +21,7 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
+import io.tenure.wire.Batches;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.ClaimResult;
@@ -31,7 +33,6 @@ import io.tenure.wire.Group;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Load;
 import io.tenure.wire.NodeInfo;
-import io.tenure.wire.Operation;
 import io.tenure.wire.Page;
 import io.tenure.wire.PresenceReport;
 import io.tenure.wire.Question;
@@ -281,7 +282,7 @@ public final class StubbedHost {
 
   private BatchResult applied(Batch batch) {
     saidItIsFull = batch.getHostIsFull();
-    for (Operation operation : batch.getOperationsList()) {
+    for (ProtoOperation operation : Batches.operationsOf(batch)) {
       if (operation.hasTakeShares() && inheritsEverything) {
         shares.or(Shares.decode(operation.getTakeShares()));
       } else if (operation.hasGiveUpShares()) {
@@ -309,7 +310,7 @@ public final class StubbedHost {
             .setNumber(batch.getNumber())
             .setIndex(batch.getNumber())
             .setVerdict(BatchResult.Verdict.APPLIED);
-    for (Operation operation : batch.getOperationsList()) {
+    for (ProtoOperation operation : Batches.operationsOf(batch)) {
       if (operation.hasClaim() && (claimsLose || operation.getClaim().getInheritedEpoch() == 0)) {
         result.addClaims(ClaimResult.newBuilder().setObject(operation.getObject()).setLease(lease));
       }

@@ -12,10 +12,9 @@ import io.netty.channel.DefaultChannelId;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.tenure.runtime.Limits;
-import io.tenure.wire.Batch;
-import io.tenure.wire.Commit;
+import io.tenure.wire.Answer;
 import io.tenure.wire.Entry;
-import io.tenure.wire.Operation;
+import io.tenure.wire.Page;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.Collections;
@@ -27,16 +26,16 @@ import org.junit.jupiter.api.Test;
 class LinkMemoryTest {
   @Test
   void aFrameHasMillionsOfEmptyMessages_itIsNotDecoded() {
-    Batch bomb = batchOf(3_000_000, Entry.getDefaultInstance());
+    Answer bomb = pageOf(3_000_000, Entry.getDefaultInstance());
 
     assertThatThrownBy(() -> sendAndRead(bomb)).isInstanceOf(CorruptedFrameException.class);
   }
 
   @Test
-  void aFrameHasAsManyWritesAsATurnMayMake_itIsDecoded() {
+  void aFrameHasAsManyRowsAsATurnMayWrite_itIsDecoded() {
     ByteString one = ByteString.copyFromUtf8("1");
     int writes = Limits.WRITTEN_BYTES / Limits.WRITE_OVERHEAD_BYTES;
-    Batch largest = batchOf(writes, Entry.newBuilder().setKey(one).setValue(one).build());
+    Answer largest = pageOf(writes, Entry.newBuilder().setKey(one).setValue(one).build());
 
     assertThat(sendAndRead(largest).getSerializedSize()).isEqualTo(largest.getSerializedSize());
   }
@@ -66,9 +65,9 @@ class LinkMemoryTest {
     };
   }
 
-  private static Batch batchOf(int writes, Entry write) {
-    Commit.Builder commit = Commit.newBuilder().addAllWrites(Collections.nCopies(writes, write));
-    return Batch.newBuilder().addOperations(Operation.newBuilder().setCommit(commit)).build();
+  private static Answer pageOf(int rows, Entry row) {
+    Page.Builder page = Page.newBuilder().addAllEntries(Collections.nCopies(rows, row));
+    return Answer.newBuilder().setPage(page).build();
   }
 
   private static Message sendAndRead(Message message) {

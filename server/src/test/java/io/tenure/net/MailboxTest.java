@@ -16,7 +16,6 @@ import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
 import io.tenure.wire.Entry;
-import io.tenure.wire.Operation;
 import io.tenure.wire.Page;
 import io.tenure.wire.Question;
 import io.tenure.wire.RaftMessage;
@@ -128,15 +127,12 @@ class MailboxTest {
     var loop = new ManualLoop();
     var inbox = new Inbox();
     var mailbox = new Mailbox(loop, inbox, new ByteBudget(0, budgetBytes, budgetBytes));
-    Batch.Builder builder = Batch.newBuilder();
-    builder
-        .addOperationsBuilder()
-        .getCommitBuilder()
-        .addAllWrites(Collections.nCopies(fields, Entry.getDefaultInstance()));
-    Batch batch = builder.build();
+    Page.Builder rows =
+        Page.newBuilder().addAllEntries(Collections.nCopies(fields, Entry.getDefaultInstance()));
+    Answer page = Answer.newBuilder().setPage(rows).build();
 
     for (int i = 0; i < 1000; i++) {
-      mailbox.receive(Address.host("forger"), batch);
+      mailbox.receive(Address.host("forger"), page);
     }
     loop.runFor(1);
 
@@ -163,11 +159,11 @@ class MailboxTest {
     var repeats = UnknownFieldSet.Field.newBuilder();
     IntStream.range(0, 10_000).forEach(repeats::addVarint);
     var unknown = UnknownFieldSet.newBuilder().addField(15, repeats.build()).build();
-    Batch.Builder batch = Batch.newBuilder();
-    batch.addOperationsBuilder().getCommitBuilder().addWritesBuilder().setUnknownFields(unknown);
+    Answer.Builder page = Answer.newBuilder();
+    page.getPageBuilder().addEntriesBuilder().setUnknownFields(unknown);
     Call.Builder call = Call.newBuilder();
     call.getOriginBuilder().addAllWaiting(Collections.nCopies(10_000, ""));
-    return List.of(named("unknown fields", batch.build()), named("empty texts", call.build()));
+    return List.of(named("unknown fields", page.build()), named("empty texts", call.build()));
   }
 
   /** Expected to fail: see journal/bugs/peer-fills-a-node-through-its-links.md. */
@@ -177,7 +173,7 @@ class MailboxTest {
     var inbox = new Inbox();
     var mailbox = new Mailbox(loop, inbox, new ByteBudget(0, 16 << 20, 16 << 20));
     Batch.Builder dense = Batch.newBuilder();
-    dense.addAllOperations(Collections.nCopies(100_000, Operation.getDefaultInstance()));
+    dense.addAllOldOperations(Collections.nCopies(100_000, ByteString.EMPTY));
     Batch honest = Batch.newBuilder().setTenancy(7).build();
 
     for (int i = 0; i < 100; i++) {

@@ -6,9 +6,10 @@ import io.tenure.cluster.Layout;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.host.Host;
+import io.tenure.legacy.ProtoOperation;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Batches;
 import io.tenure.wire.ClusterMap;
-import io.tenure.wire.Operation;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.util.ArrayList;
@@ -44,7 +45,7 @@ class DecliningHostsTest {
     bench.cluster.network.forger =
         (from, _, message) -> {
           if (message instanceof Batch batch
-              && batch.getOperationsList().stream().anyMatch(Operation::hasClaim)) {
+              && Batches.operationsOf(batch).stream().anyMatch(ProtoOperation::hasClaim)) {
             claimants.add(from.node());
           }
           return message;

@@ -5,8 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableObject;
 import io.tenure.api.ReadOnly;
+import io.tenure.legacy.ProtoOperation;
 import io.tenure.wire.Batch;
-import io.tenure.wire.Operation;
+import io.tenure.wire.Batches;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +56,7 @@ public final class FirstWriteRace {
     bench.cluster.network.loses =
         it ->
             it instanceof Batch batch
-                && batch.getOperationsList().stream().anyMatch(Operation::hasClaim)
+                && Batches.operationsOf(batch).stream().anyMatch(ProtoOperation::hasClaim)
                 && world.chance(0.3);
     for (int i = 0; i < NAMES; i++) {
       String object = "draft/" + bench.cluster.generateName();

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.api.DurableObject;
 import io.tenure.api.ReadOnly;
+import io.tenure.legacy.ProtoBatch;
+import io.tenure.legacy.ProtoOperation;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Batches;
 import io.tenure.wire.Call;
-import io.tenure.wire.Operation;
 import io.tenure.wire.OutboxHead;
 import io.tenure.wire.StateKeys;
 import java.util.Map;
@@ -64,9 +66,9 @@ class ForgedOutboxHeadTest {
   }
 
   private Batch withHead(Batch batch, OutboxHead head) {
-    Batch.Builder forged = batch.toBuilder();
+    ProtoBatch.Builder forged = Batches.open(batch);
     forged.getOperationsBuilderList().stream()
-        .filter(Operation.Builder::hasCommit)
+        .filter(ProtoOperation.Builder::hasCommit)
         .flatMap(operation -> operation.getCommitBuilder().getWritesBuilderList().stream())
         .filter(write -> write.getKey().equals(StateKeys.OUTBOX_HEAD))
         .forEach(
@@ -74,6 +76,6 @@ class ForgedOutboxHeadTest {
               forgeries++;
               write.setValue(head.toByteString());
             });
-    return forged.build();
+    return Batches.flat(forged.build());
   }
 }

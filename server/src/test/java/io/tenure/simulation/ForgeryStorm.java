@@ -13,18 +13,20 @@ import io.tenure.edge.Result;
 import io.tenure.edge.Subscriber;
 import io.tenure.edge.View;
 import io.tenure.edge.rooms.RoomMember;
+import io.tenure.legacy.ProtoBatch;
+import io.tenure.legacy.ProtoOperation;
 import io.tenure.loop.Loop;
 import io.tenure.security.certificates.NodeIdentity;
 import io.tenure.security.peers.MessageRules;
 import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Batches;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Events;
 import io.tenure.wire.FrameKinds;
 import io.tenure.wire.Methods;
-import io.tenure.wire.Operation;
 import io.tenure.wire.PresenceReport;
 import io.tenure.wire.PresenceView;
 import io.tenure.wire.Question;
@@ -153,14 +155,21 @@ final class ForgeryStorm {
     }
     // Most messages are of a few kinds, so each seed also has a kind that it forges often.
     double share = meant.getClass().equals(favourite) ? 0.5 : forgedShare;
-    Message forged = world.chance(share) ? mutator.mutate(meant) : meant;
+    Message forged = world.chance(share) ? mutate(meant) : meant;
     return MessageRules.permits(forger, forged) ? forged : meant;
+  }
+
+  /** A batch is opened first, so that its forgeries get past the check of its lengths. */
+  private Message mutate(Message meant) {
+    return meant instanceof Batch batch
+        ? Batches.flat((ProtoBatch) mutator.mutate(Batches.open(batch).build()))
+        : mutator.mutate(meant);
   }
 
   /** The rest is left alone, so that the batch passes the fence and others inherit its rows. */
   private Batch withForgedRows(Batch batch) {
-    Batch.Builder forged = batch.toBuilder();
-    for (Operation.Builder operation : forged.getOperationsBuilderList()) {
+    ProtoBatch.Builder forged = Batches.open(batch);
+    for (ProtoOperation.Builder operation : forged.getOperationsBuilderList()) {
       for (int i = 0; i < operation.getCommit().getWritesCount(); i++) {
         if (world.chance(0.1)) {
           Entry row = operation.getCommit().getWrites(i);
@@ -168,7 +177,7 @@ final class ForgeryStorm {
         }
       }
     }
-    return forged.build();
+    return Batches.flat(forged.build());
   }
 
   private Message anyKindOfMessage() {
@@ -179,7 +188,7 @@ final class ForgeryStorm {
   /** To any mailbox at all. */
   private void sendExtra(Address from, NodeIdentity forger, Message model) {
     SimNode node = world.pick(List.copyOf(cluster.network.nodes.values()));
-    Message forged = world.chance(0.2) ? model : mutator.mutate(model);
+    Message forged = world.chance(0.2) ? model : mutate(model);
     if (!node.mailboxes.isEmpty() && MessageRules.permits(forger, forged)) {
       var to = new Address(node.id(), world.pick(List.copyOf(node.mailboxes.keySet())));
       isSendingExtra = true;

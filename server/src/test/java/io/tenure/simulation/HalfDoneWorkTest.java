@@ -4,9 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
+import io.tenure.legacy.ProtoOperation;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Batches;
 import io.tenure.wire.Entry;
-import io.tenure.wire.Operation;
 import io.tenure.wire.StateKeys;
 import java.io.IOException;
 import java.util.HashSet;
@@ -196,13 +197,13 @@ class HalfDoneWorkTest {
     network.tap =
         message -> {
           if (message instanceof Batch batch) {
-            batch.getOperationsList().forEach(this::noteLogRows);
+            Batches.operationsOf(batch).forEach(this::noteLogRows);
           }
         };
     RecordedCommits.of("0af4bc01", scenario).giveTo(bench, method, arguments);
   }
 
-  private void noteLogRows(Operation operation) {
+  private void noteLogRows(ProtoOperation operation) {
     Set<Byte> logs =
         Set.of(StateKeys.CALL_LOG, StateKeys.ALARMS_CALL_LOG, StateKeys.UNFINISHED_TURN);
     for (Entry row : operation.getCommit().getWritesList()) {

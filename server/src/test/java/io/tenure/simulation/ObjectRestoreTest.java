@@ -12,7 +12,9 @@ import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
 import io.tenure.group.Records;
+import io.tenure.legacy.ProtoBatch;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Batches;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Formats;
 import io.tenure.wire.Methods;
@@ -222,13 +224,13 @@ class ObjectRestoreTest {
   }
 
   private static Batch withUnreadable(ByteString key, Batch batch) {
-    Batch.Builder forged = batch.toBuilder();
+    ProtoBatch.Builder forged = Batches.open(batch);
     forged.getOperationsBuilderList().stream()
         .filter(operation -> operation.hasCommit())
         .flatMap(operation -> operation.getCommitBuilder().getWritesBuilderList().stream())
         .filter(row -> row.getKey().equals(key))
         .forEach(row -> row.setValue(ByteString.fromHex("ff")));
-    return forged.build();
+    return Batches.flat(forged.build());
   }
 
   private List<RestoreRequest> backUpAndChange(long seed, int... alarmSeconds) {
@@ -236,7 +238,7 @@ class ObjectRestoreTest {
     bench.cluster.network.forger =
         (_, _, message) -> {
           if (message instanceof Batch batch) {
-            batch.getOperationsList().stream()
+            Batches.operationsOf(batch).stream()
                 .flatMap(operation -> operation.getCommit().getWritesList().stream())
                 .forEach(
                     row -> stored.compute(row.getKey(), (_, _) -> row.hasValue() ? row : null));

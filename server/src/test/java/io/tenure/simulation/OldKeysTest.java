@@ -13,13 +13,15 @@ import io.tenure.edge.Invocation;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
 import io.tenure.legacy.EarlierFormats;
+import io.tenure.legacy.ProtoBatch;
+import io.tenure.legacy.ProtoOperation;
 import io.tenure.telemetry.Tracing;
 import io.tenure.testkit.Keys;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Batches;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallerInfo;
 import io.tenure.wire.CallerKeys;
-import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
 import java.time.Duration;
 import java.time.Instant;
@@ -183,11 +185,11 @@ class OldKeysTest {
     if (!(message instanceof Batch batch)) {
       return message;
     }
-    Batch.Builder old = batch.toBuilder();
+    ProtoBatch.Builder old = Batches.open(batch);
     old.getOperationsBuilderList().stream()
-        .filter(Operation.Builder::hasCommit)
+        .filter(ProtoOperation.Builder::hasCommit)
         .forEach(it -> it.getCommitBuilder().clearHasNoOldKeys());
-    return old.build();
+    return Batches.flat(old.build());
   }
 
   private void pass(Pause pause) {

@@ -14,14 +14,15 @@ import io.tenure.edge.Client;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
+import io.tenure.legacy.ProtoOperation;
 import io.tenure.runtime.Application;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Batches;
 import io.tenure.wire.DeadLetter;
 import io.tenure.wire.DeadLetterPage;
 import io.tenure.wire.DeadLetterRequest;
 import io.tenure.wire.DeadLetterRequest.Action;
 import io.tenure.wire.Methods;
-import io.tenure.wire.Operation;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -204,8 +205,8 @@ class PresenceLettersTest {
     party.cluster.network.tap =
         message -> {
           if (message instanceof Batch batch) {
-            batch.getOperationsList().stream()
-                .filter(Operation::hasCommit)
+            Batches.operationsOf(batch).stream()
+                .filter(ProtoOperation::hasCommit)
                 .forEach(it -> commits.add(it.getCommit().getSequence()));
           }
         };

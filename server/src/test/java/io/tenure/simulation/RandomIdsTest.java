@@ -11,6 +11,7 @@ import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.runtime.outgoing.RandomIds;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Batches;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,7 +114,7 @@ class RandomIdsTest {
 
   private static boolean savesIdsOfX(Object message) {
     return message instanceof Batch batch
-        && batch.getOperationsList().stream()
+        && Batches.operationsOf(batch).stream()
             .anyMatch(
                 it -> it.getObject().equals("drawer/x") && it.getCommit().getWritesCount() >= 3);
   }

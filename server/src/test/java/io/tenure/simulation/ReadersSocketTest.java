@@ -7,10 +7,11 @@ import com.google.protobuf.Message;
 import io.tenure.edge.Code;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
+import io.tenure.legacy.ProtoOperation;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Batches;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallerInfo;
-import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +43,7 @@ class ReadersSocketTest {
     bench.cluster.network.tap =
         message -> {
           if ((message instanceof Batch batch
-                  && batch.getOperationsList().stream().anyMatch(it -> !it.getObject().isEmpty()))
+                  && Batches.operationsOf(batch).stream().anyMatch(it -> !it.getObject().isEmpty()))
               || (message instanceof Question question && question.hasCreateHome())) {
             stored.add(message);
           }
@@ -280,7 +281,7 @@ class ReadersSocketTest {
         .anyMatch(
             it ->
                 it instanceof Batch batch
-                    && batch.getOperationsList().stream().anyMatch(Operation::hasClaim));
+                    && Batches.operationsOf(batch).stream().anyMatch(ProtoOperation::hasClaim));
   }
 
   /** Expected to fail: see journal/bugs/reader-fills-the-stores-disks.md. */

@@ -1,8 +1,10 @@
 package io.tenure.simulation;
 
+import io.tenure.legacy.ProtoBatch;
+import io.tenure.legacy.ProtoCommit;
+import io.tenure.legacy.ProtoOperation;
 import io.tenure.wire.Batch;
-import io.tenure.wire.Commit;
-import io.tenure.wire.Operation;
+import io.tenure.wire.Batches;
 import io.tenure.wire.WakeUp;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,15 +17,15 @@ import java.util.zip.GZIPInputStream;
  * The commits that the hosts of an earlier release really made in one scenario, by their objects.
  * The programs that have recorded them lie beside the files.
  */
-record RecordedCommits(Map<String, List<Commit>> byObject) {
+record RecordedCommits(Map<String, List<ProtoCommit>> byObject) {
   static RecordedCommits of(String release, String scenario) throws IOException {
     String file = "half-done-by-" + release + ".gz";
     try (var in = new GZIPInputStream(RecordedCommits.class.getResourceAsStream(file))) {
-      Batch recorded;
+      ProtoBatch recorded;
       do {
-        recorded = Batch.parseDelimitedFrom(in);
+        recorded = ProtoBatch.parseDelimitedFrom(in);
       } while (!recorded.getOperations(0).getObject().equals(scenario));
-      Map<String, List<Commit>> commits = new TreeMap<>();
+      Map<String, List<ProtoCommit>> commits = new TreeMap<>();
       recorded.getOperationsList().stream()
           .skip(1)
           .forEach(
@@ -55,9 +57,9 @@ record RecordedCommits(Map<String, List<Commit>> byObject) {
     bench.world.runFor(20_000);
   }
 
-  private static Batch replace(Batch batch, String object, List<Commit> commits) {
-    Batch.Builder forged = batch.toBuilder().clearOperations();
-    for (Operation operation : batch.getOperationsList()) {
+  private static Batch replace(Batch batch, String object, List<ProtoCommit> commits) {
+    ProtoBatch.Builder forged = Batches.open(batch).clearOperations();
+    for (ProtoOperation operation : Batches.operationsOf(batch)) {
       if (operation.hasCommit() && operation.getObject().equals(object)) {
         long epoch = operation.getCommit().getEpoch();
         commits.forEach(
@@ -68,6 +70,6 @@ record RecordedCommits(Map<String, List<Commit>> byObject) {
         forged.addOperations(operation);
       }
     }
-    return forged.build();
+    return Batches.flat(forged.build());
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Batches;
 import io.tenure.wire.Call;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Reply;
@@ -50,7 +51,7 @@ class RepeatedInputsTest {
           if (message instanceof Batch batch) {
             Set<Byte> logs =
                 Set.of(StateKeys.CALL_LOG, StateKeys.ALARMS_CALL_LOG, StateKeys.UNFINISHED_TURN);
-            batch.getOperationsList().stream()
+            Batches.operationsOf(batch).stream()
                 .flatMap(it -> it.getCommit().getWritesList().stream())
                 .filter(row -> logs.contains(row.getKey().byteAt(0)))
                 .forEach(logRows::add);

@@ -11,15 +11,16 @@ import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
+import io.tenure.legacy.ProtoOperation;
 import io.tenure.runtime.Application;
 import io.tenure.telemetry.Tracing;
 import io.tenure.testkit.Keys;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Batches;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallerInfo;
 import io.tenure.wire.Formats;
 import io.tenure.wire.Methods;
-import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
 import java.time.Duration;
 import java.time.Instant;
@@ -370,9 +371,9 @@ class RetriedKeysTest {
    */
   private static Stream<String> commitsIn(Message message) {
     return message instanceof Batch batch
-        ? batch.getOperationsList().stream()
+        ? Batches.operationsOf(batch).stream()
             .filter(it -> it.hasCommit() && !it.getCommit().getKey().getIsUnfinished())
-            .map(Operation::getObject)
+            .map(ProtoOperation::getObject)
         : Stream.empty();
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.edge.Code;
 import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Batches;
 import io.tenure.wire.Call;
 import io.tenure.wire.Entry;
 import io.tenure.wire.ObjectOrigin;
@@ -209,7 +210,7 @@ class SavedWorkTest {
     billing.network.tap =
         message -> {
           if (message instanceof Batch batch) {
-            batch.getOperationsList().stream()
+            Batches.operationsOf(batch).stream()
                 .flatMap(operation -> operation.getCommit().getWritesList().stream())
                 .filter(SavedWorkTest::isKeptAnswer)
                 .forEach(row -> (row.hasValue() ? kept : dropped).add(row.getKey()));

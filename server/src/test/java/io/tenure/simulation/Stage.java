@@ -1,12 +1,13 @@
 package io.tenure.simulation;
 
 import io.tenure.edge.Result;
+import io.tenure.legacy.ProtoOperation;
 import io.tenure.simulation.Actor.Deed;
 import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Batches;
 import io.tenure.wire.Call;
 import io.tenure.wire.Entry;
-import io.tenure.wire.Operation;
 import io.tenure.wire.Reply;
 import io.tenure.wire.StateKeys;
 import java.time.Duration;
@@ -38,7 +39,7 @@ final class Stage {
           if (message instanceof Call call && call.hasOrigin()) {
             lastCalls.put(call.getMethod(), call);
           } else if (message instanceof Batch batch) {
-            batch.getOperationsList().forEach(it -> note(network.nodes.get(from.node()), it));
+            Batches.operationsOf(batch).forEach(it -> note(network.nodes.get(from.node()), it));
           }
           return message;
         };
@@ -48,7 +49,7 @@ final class Stage {
     }
   }
 
-  private void note(SimNode host, Operation operation) {
+  private void note(SimNode host, ProtoOperation operation) {
     hosts.put(operation.getObject(), host);
     for (Entry row : operation.getCommit().getWritesList()) {
       List<Object> id = List.of(operation.getObject(), row.getKey());

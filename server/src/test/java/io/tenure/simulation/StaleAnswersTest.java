@@ -13,7 +13,9 @@ import io.tenure.edge.ObjectLister;
 import io.tenure.edge.ObjectLister.Page;
 import io.tenure.edge.Result;
 import io.tenure.edge.Subscriber;
+import io.tenure.legacy.ProtoBatch;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Batches;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Formats;
 import io.tenure.wire.Methods;
@@ -160,7 +162,7 @@ class StaleAnswersTest {
     bench.cluster.network.loses =
         message ->
             message instanceof Batch batch
-                && batch.getOperationsList().stream()
+                && Batches.operationsOf(batch).stream()
                     .anyMatch(it -> it.getCommit().getDeletesObject());
 
     restore(RestoreRequest.newBuilder().setFormat(Formats.NEWEST).setNumber(1).setPieces(1));
@@ -186,14 +188,14 @@ class StaleAnswersTest {
   }
 
   private static Batch withEvent(Batch batch) {
-    Batch.Builder forged = batch.toBuilder();
+    ProtoBatch.Builder forged = Batches.open(batch);
     forged.getOperationsBuilderList().stream()
         .filter(
             it ->
                 it.getCommit().getWritesList().stream()
                     .anyMatch(row -> row.hasValue() && row.getKey().equals(RestorePieces.keyOf(0))))
         .forEach(it -> it.getCommitBuilder().addEvents(ByteString.copyFromUtf8("null")));
-    return forged.build();
+    return Batches.flat(forged.build());
   }
 
   private List<String> heardAfter(long number) {

@@ -8,12 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
+import io.tenure.legacy.ProtoBatch;
+import io.tenure.legacy.ProtoCommit;
+import io.tenure.legacy.ProtoOperation;
 import io.tenure.simulation.Actor.Deed;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Batches;
 import io.tenure.wire.Call;
-import io.tenure.wire.Commit;
 import io.tenure.wire.Methods;
-import io.tenure.wire.Operation;
 import io.tenure.wire.Reply;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.Status;
@@ -153,13 +155,13 @@ class TurnOutputTest {
 
   @Test
   void oneCallEmitsAndTheNextDeletes_onlyLaterEventsAreSaved() {
-    List<Commit> deletions = new ArrayList<>();
+    List<ProtoCommit> deletions = new ArrayList<>();
     bench.cluster.network.forger =
         (_, _, message) -> {
           if (message instanceof Batch batch) {
-            batch.getOperationsList().stream()
-                .map(Operation::getCommit)
-                .filter(Commit::getDeletesObject)
+            Batches.operationsOf(batch).stream()
+                .map(ProtoOperation::getCommit)
+                .filter(ProtoCommit::getDeletesObject)
                 .forEach(deletions::add);
           }
           return message;
@@ -508,13 +510,13 @@ class TurnOutputTest {
   }
 
   private static Batch withDamagedPromises(Batch batch) {
-    Batch.Builder damaged = batch.toBuilder();
+    ProtoBatch.Builder damaged = Batches.open(batch);
     damaged.getOperationsBuilderList().stream()
-        .filter(Operation.Builder::hasCommit)
+        .filter(ProtoOperation.Builder::hasCommit)
         .flatMap(it -> it.getCommitBuilder().getWritesBuilderList().stream())
         .filter(row -> row.hasValue() && row.getKey().byteAt(0) == StateKeys.PREPARED)
         .forEach(row -> row.setValue(row.getValue().substring(0, 3)));
-    return damaged.build();
+    return Batches.flat(damaged.build());
   }
 
   /**

@@ -3,12 +3,13 @@ package io.tenure.simulation;
 import io.tenure.admin.Envoy;
 import io.tenure.admin.StateSelection;
 import io.tenure.edge.Result;
+import io.tenure.legacy.ProtoOperation;
 import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
+import io.tenure.wire.Batches;
 import io.tenure.wire.Call;
 import io.tenure.wire.Methods;
-import io.tenure.wire.Operation;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -83,7 +84,7 @@ public final class UnsavedWrite {
     network.tap =
         message -> {
           if (message instanceof Batch batch
-              && batch.getOperationsList().stream().anyMatch(Operation::hasCommit)) {
+              && Batches.operationsOf(batch).stream().anyMatch(ProtoOperation::hasCommit)) {
             network.loses = BatchResult.class::isInstance;
             committed.complete(true);
           }

@@ -7,10 +7,11 @@ import com.google.protobuf.Message;
 import io.micrometer.core.instrument.Counter;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
+import io.tenure.legacy.ProtoBatch;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
-import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
+import io.tenure.wire.Batches;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.MoveRequest;
@@ -268,9 +269,9 @@ class WrongShardTest {
             .max()
             .orElseThrow();
     for (int number = 1; number <= 4; number++) {
-      Batch.Builder batch = Batch.newBuilder().setTenancy(tenancy).setNumber(number);
+      ProtoBatch.Builder batch = ProtoBatch.newBuilder().setTenancy(tenancy).setNumber(number);
       batch.addOperationsBuilder().setObject(object).getClaimBuilder();
-      send.accept(batch.build());
+      send.accept(Batches.flat(batch.build()));
     }
     return heard.stream()
         .flatMap(it -> it instanceof BatchResult result ? result.getClaimsList().stream() : null)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
+import io.tenure.legacy.ProtoCommit;
 import java.lang.management.ManagementFactory;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -13,7 +14,7 @@ class LargeMessagesTest {
 
   @Test
   void valuesHaveAllSizes_theBytesAreThoseOfTheUsualEncoding() {
-    Commit.Builder commit = Commit.newBuilder();
+    ProtoCommit.Builder commit = ProtoCommit.newBuilder();
     for (int bytes = 1; bytes < 2 << 20; bytes += 1 + bytes / 4) {
       commit.addEvents(noise(bytes)).addEvents(noise(bytes).concat(noise(1000)));
     }
@@ -23,7 +24,8 @@ class LargeMessagesTest {
 
   @Test
   void valuesAreLarge_theyAreNotCopied() {
-    Commit commit = Commit.newBuilder().addEvents(noise(8 << 20)).addEvents(noise(8 << 20)).build();
+    ProtoCommit commit =
+        ProtoCommit.newBuilder().addEvents(noise(8 << 20)).addEvents(noise(8 << 20)).build();
     var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     long beforeBytes = threads.getCurrentThreadAllocatedBytes();
 

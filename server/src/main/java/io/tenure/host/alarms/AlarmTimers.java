@@ -81,8 +81,7 @@ public final class AlarmTimers {
 
   /** Sets the object's timer if this commit changes its alarms. */
   public void committing(AlarmOwner activation, Commit commit) {
-    for (int i = 0; i < commit.getWritesCount(); i++) {
-      Entry write = commit.getWrites(i);
+    for (Entry write : commit.systemWrites()) {
       if (write.getKey().equals(StateKeys.ALARMS)) {
         boolean hasAlarms = write.getValue().size() >= Long.BYTES;
         set(

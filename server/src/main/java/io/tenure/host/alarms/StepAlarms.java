@@ -31,7 +31,6 @@ public final class StepAlarms {
   }
 
   private static boolean changesAlarms(Turn turn) {
-    return turn.changes().commit().getWritesList().stream()
-        .anyMatch(it -> it.getKey().equals(AlarmTable.KEY));
+    return turn.writes().stream().anyMatch(it -> it.getKey().equals(AlarmTable.KEY));
   }
 }

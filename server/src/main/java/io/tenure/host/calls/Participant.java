@@ -57,6 +57,9 @@ public final class Participant {
     /** Null until it is prepared. */
     PreparedCommit prepared;
 
+    /** The commit in that. */
+    Commit promised;
+
     /** Those of the prepared step. Like any others they are not stored. */
     List<SocketOutput> socketOutputs = List.of();
 
@@ -92,7 +95,7 @@ public final class Participant {
 
   /** What the object has promised to apply. It is empty unless the object is prepared. */
   public Commit preparedCommit() {
-    return isPrepared() ? lock.prepared.getCommit() : Commit.getDefaultInstance();
+    return isPrepared() ? lock.promised : Commit.EMPTY;
   }
 
   /** The transaction that holds the lock. */
@@ -179,10 +182,11 @@ public final class Participant {
       unlock();
       return TransactionState.TRANSACTION_UNCHANGED;
     }
+    lock.promised = finished(changes);
     lock.prepared =
         PreparedCommit.newBuilder()
             .setTransaction(lock.transaction)
-            .setCommit(finished(changes))
+            .setCommit(lock.promised.toByteString())
             .addAllCleanup(askForWakeUp(turn))
             .build();
     lock.socketOutputs = changes.socketOutputs();
@@ -194,7 +198,7 @@ public final class Participant {
   /** Turns the messages and effects into rows, so that nothing is left to do or check later. */
   private Commit finished(Changes changes) {
     if (changes.posted().isEmpty()) {
-      return changes.commit();
+      return changes.toCommit();
     }
     Turn scratch = Turn.onEmptyState();
     scratch.adopt(changes);
@@ -202,7 +206,7 @@ public final class Participant {
       scratch.put(StateKeys.OUTBOX_HEAD, lock.outboxHead);
     }
     activation.appendToOutbox(scratch);
-    return scratch.changes().commit();
+    return scratch.changes().toCommit();
   }
 
   /**
@@ -238,13 +242,10 @@ public final class Participant {
       dropSteps();
       return;
     }
-    Commit.Builder outcome = Commit.newBuilder().addAllWrites(prepared.getCleanupList());
     if (verdict.getIsCommitted()) {
-      turn.adopt(
-          new Changes(
-              outcome.mergeFrom(prepared.getCommit()).build(), lock.socketOutputs, List.of()));
+      turn.adopt(Changes.of(prepared.getCleanupList(), lock.promised, lock.socketOutputs));
     } else {
-      turn.adopt(new Changes(outcome.build(), List.of(), List.of()));
+      turn.adopt(Changes.of(prepared.getCleanupList(), Commit.EMPTY, List.of()));
       activation.discardInstance();
     }
     TransactionRows.delete(turn, prepared);
@@ -257,9 +258,10 @@ public final class Participant {
     keepSteps(0);
   }
 
-  void recover(PreparedCommit prepared) {
+  void recover(PreparedCommit prepared, Commit promised) {
     lock(new Lock(prepared.getTransaction(), TurnAge.getDefaultInstance()));
     lock.prepared = prepared;
+    lock.promised = promised;
     inquire(lock);
   }
 

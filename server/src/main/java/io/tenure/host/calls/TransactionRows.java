@@ -2,6 +2,7 @@ package io.tenure.host.calls;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.tenure.legacy.OldCommits;
 import io.tenure.runtime.TurnState;
 import io.tenure.wire.CommitDecision;
 import io.tenure.wire.MessageId;
@@ -55,7 +56,8 @@ public final class TransactionRows {
       }
     }
     if (!prepared.isEmpty()) {
-      activation.participant().recover(PreparedCommit.parseFrom(prepared));
+      PreparedCommit promise = PreparedCommit.parseFrom(prepared);
+      activation.participant().recover(promise, OldCommits.commitOf(promise));
     }
     decisions.forEach(activation.decisions()::announce);
   }

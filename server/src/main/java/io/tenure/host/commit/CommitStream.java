@@ -9,8 +9,10 @@ import io.tenure.runtime.Limits;
 import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult.Pace;
+import io.tenure.wire.Commit;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.Operation;
+import io.tenure.wire.Operations;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
@@ -22,6 +24,13 @@ import java.util.function.BooleanSupplier;
 public final class CommitStream {
   private static final int BATCH_BYTES = 256 << 10;
   private static final int BATCH_OPERATIONS = 1000;
+
+  /**
+   * A batch starts with room for as much as the last one had, up to this. It keeps that room while
+   * it is in flight, and no window counts what it has not used.
+   */
+  private static final int MOST_EXPECTED_BYTES = 16 << 10;
+
   public static final int WINDOW_BYTES = 8 << 20;
 
   /** Enough for the first commits of several thousand objects. */
@@ -52,8 +61,9 @@ public final class CommitStream {
   private final long renewalNanos;
 
   private final Batch.Builder open;
+  private Operations.Builder operations = new Operations.Builder(0);
   private ExtraDelay delay = new ExtraDelay();
-  private int openBytes;
+
   private int openClears;
   private boolean openIsAwaited;
   private long lastSealedNanos;
@@ -88,15 +98,35 @@ public final class CommitStream {
 
   /** Returns the number of the batch that carries the operation. */
   public long add(Operation operation) {
-    int clears = operation.getCommit().getClearsCount();
+    operations.add(operation);
+    return added();
+  }
+
+  /**
+   * Starts a commit right in the open batch. Nothing else may be done with this stream until {@link
+   * #endCommit}, unless the commit is to be dropped.
+   *
+   * @param clears how many ranges it will clear
+   */
+  public Commit.Builder beginCommit(String object, int clears) {
     if (openClears + clears > Limits.CLEARED_MAPS) {
       seal();
     }
+    return operations.beginCommit(object);
+  }
+
+  /** The batch that carries a commit, and the commit as it lies in there. */
+  public record Added(Commit commit, long batch) {}
+
+  public Added endCommit(Commit.Builder begun) {
+    Commit commit = operations.endCommit(begun);
+    openClears += commit.rare().getClearsCount();
+    return new Added(commit, added());
+  }
+
+  private long added() {
     long number = nextBatch();
-    openClears += clears;
-    open.addOperations(operation);
-    openBytes += operation.getSerializedSize();
-    if (openBytes >= BATCH_BYTES || open.getOperationsCount() >= BATCH_OPERATIONS) {
+    if (operations.size() >= BATCH_BYTES || operations.count() >= BATCH_OPERATIONS) {
       seal();
     }
     return number;
@@ -243,12 +273,13 @@ public final class CommitStream {
   }
 
   private void seal() {
-    Batch batch = open.setHostIsFull(wantsNoMoreObjects.getAsBoolean()).build();
-    assert batch.getOperationsCount() <= BATCH_OPERATIONS : "a full batch is sealed at once";
+    open.setHostIsFull(wantsNoMoreObjects.getAsBoolean());
+    Batch batch = open.setOperations(operations.build()).build();
+    assert operations.count() <= BATCH_OPERATIONS : "a full batch is sealed at once";
     assert inFlight.isEmpty() || inFlight.getLast().batch().getNumber() == batch.getNumber() - 1
         : "batches leave in the order of their numbers";
     open.clearOperations().setNumber(batch.getNumber() + 1);
-    openBytes = 0;
+    operations = new Operations.Builder(Math.min(operations.size(), MOST_EXPECTED_BYTES));
     openClears = 0;
     openIsAwaited = false;
     lastSealedNanos = context.nanoTime();

@@ -1,6 +1,7 @@
 package io.tenure.host.object;
 
 import io.tenure.host.calls.KeptAnswers;
+import io.tenure.host.commit.CommitStream;
 import io.tenure.host.idempotency.Fingerprints;
 import io.tenure.host.idempotency.StrangersKeys;
 import io.tenure.host.idempotency.UsualSpelling;
@@ -93,14 +94,23 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
           request.usualSpelling == null ? record : record.toBuilder().setKey(keys.getKey()).build();
       record = withMarker(request, keys.getMarkerKey(), record);
     }
-    Commit.Builder next = live.nextCommit();
+    Commit.Builder next =
+        live.begin(tenancy.stream.beginCommit(activation.object, turn.clearCount()));
     turn.addTo(next);
-    Commit commit = (record == null ? next : next.setKey(record)).build();
-    long batch = append(request, commit, turn.staged());
-    if (request.trace() != null) {
-      request.trace().committing(commit.getSequence(), batch, commit.getSerializedSize());
+    CommitStream.Added added =
+        tenancy.stream.endCommit(record == null ? next : next.setKey(record));
+    Commit commit = added.commit();
+    committed(request, commit, added.batch(), turn.staged());
+    if (record != null) {
+      for (KeyRecord marker : CallerKeys.markersOf(record)) {
+        remember(request, marker, added.batch());
+      }
+      remember(request, record, added.batch());
     }
-    return commit.getSerializedSize();
+    if (request.trace() != null) {
+      request.trace().committing(commit.sequence(), added.batch(), commit.size());
+    }
+    return commit.size();
   }
 
   private KeyRecord recordToStore(Request request, Turn turn, KeyRecord ordinary) {
@@ -135,19 +145,12 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
         .build();
   }
 
-  private long append(Request request, Commit commit, StagedWrites staged) {
+  private void committed(Request request, Commit commit, long batch, StagedWrites staged) {
     assert !activation.isPrepared() || request.call.getMethod().equals(Methods.PREPARE)
         : "no commit may come between a promise and its verdict";
-    long batch = tenancy.commit(activation.object, commit);
+    tenancy.shared.commits().increment();
     activation.committing(request, commit, batch);
     live.committed(commit, batch, staged);
-    if (commit.hasKey()) {
-      for (KeyRecord marker : CallerKeys.markersOf(commit.getKey())) {
-        remember(request, marker, batch);
-      }
-      remember(request, commit.getKey(), batch);
-    }
-    return batch;
   }
 
   private void remember(Request request, KeyRecord record, long batch) {

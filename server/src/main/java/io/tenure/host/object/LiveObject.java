@@ -12,6 +12,7 @@ import io.tenure.runtime.TurnState;
 import io.tenure.telemetry.ObjectLog;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Commit;
+import io.tenure.wire.KeyRange;
 import io.tenure.wire.Load;
 import io.tenure.wire.Page;
 import io.tenure.wire.StateKeys;
@@ -180,14 +181,15 @@ public final class LiveObject {
   }
 
   boolean isNext(Commit commit) {
-    return commit.getEpoch() == epoch && commit.getSequence() == sequence + 1;
+    return commit.epoch() == epoch && commit.sequence() == sequence + 1;
   }
 
-  public Commit.Builder nextCommit() {
-    return Commit.newBuilder()
-        .setEpoch(epoch)
-        .setSequence(sequence + 1)
-        .setHasNoOldKeys(keys.oldKeys() != null && keys.oldKeys().areRuledOut());
+  /** Makes it the object's next commit. */
+  public Commit.Builder begin(Commit.Builder commit) {
+    if (keys.oldKeys() != null && keys.oldKeys().areRuledOut()) {
+      commit.rare().setHasNoOldKeys(true);
+    }
+    return commit.setEpoch(epoch).setSequence(sequence + 1);
   }
 
   public StagedWrites stage(Turn turn) {
@@ -201,39 +203,37 @@ public final class LiveObject {
   /** The commit's writes may have been staged. If not, that is null. */
   public void committed(Commit commit, long batch, StagedWrites staged) {
     assert batch >= lastBatch : "an object's commits travel in the order of their batches";
-    sequence = commit.getSequence();
-    if (commit.getHasNoOldKeys()) {
+    sequence = commit.sequence();
+    if (commit.rare().getHasNoOldKeys()) {
       keys.forgetOldKeys();
     }
-    if (commit.getDeletesObject()) {
-      lastEvent = Math.max(lastEvent, commit.getSkipsEventsThrough());
+    if (commit.deletesObject()) {
+      lastEvent = Math.max(lastEvent, commit.rare().getSkipsEventsThrough());
       lastDeletedEvent = lastEvent;
       discardInstance();
     }
-    lastEvent += commit.getEventsCount();
+    lastEvent += commit.eventCount();
     lastBatch = batch;
-    isKnownToBeListed = !commit.getDeletesObject() && (isKnownToBeListed || plainlyCreates(commit));
+    isKnownToBeListed = !commit.deletesObject() && (isKnownToBeListed || plainlyCreates(commit));
     StateCache prepared = staged == null ? null : staged.cacheAfter(commit, batch);
     if (prepared != null) {
       cache = prepared;
       return;
     }
-    if (commit.getDeletesObject()) {
+    if (commit.deletesObject()) {
       cache.clear(Turn.DELETABLE_KEYS, batch);
     }
-    for (int i = 0; i < commit.getClearsCount(); i++) {
-      cache.clear(commit.getClears(i), batch);
+    for (KeyRange keys : commit.rare().getClearsList()) {
+      cache.clear(keys, batch);
     }
-    for (int i = 0; i < commit.getWritesCount(); i++) {
-      cache.write(commit.getWrites(i), batch);
+    for (Commit.Parts write = commit.parts(); write.nextWrite(); ) {
+      cache.write(write.copyOfEntry(), batch);
     }
   }
 
   private static boolean plainlyCreates(Commit commit) {
-    return commit.getEventsCount() > 0
-        || (commit.getWritesCount() > 0
-            && commit.getWrites(0).hasValue()
-            && !StateKeys.isLasting(commit.getWrites(0).getKey()));
+    Commit.Parts first = commit.parts();
+    return commit.eventCount() > 0 || (first.nextWrite() && first.hasValue() && !first.isLasting());
   }
 
   boolean isCached(ByteString key) {

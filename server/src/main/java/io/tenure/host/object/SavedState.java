@@ -105,7 +105,7 @@ final class SavedState {
   /** To be told of every commit, before the live object takes it. */
   void committing(Request request, Commit commit, long batch) {
     catchUp();
-    if (commit.getSerializedSize() > MOST_BYTES && !isReading()) {
+    if (commit.size() > MOST_BYTES && !isReading()) {
       dropCopy();
     }
     if (copy == null) {
@@ -114,10 +114,10 @@ final class SavedState {
     boolean isPlain =
         isPlainCallOfClient(request)
             && live.isKnownToBeListed()
-            && !commit.getDeletesObject()
-            && !commit.hasStrikes();
+            && !commit.deletesObject()
+            && !commit.rare().hasStrikes();
     awaitedBatch = isPlain ? awaitedBatch : batch;
-    unsaved.add(new Unsaved(commit, batch, tenancy.nanoTime(), activation.wallMillis()));
+    unsaved.add(new Unsaved(commit.copy(), batch, tenancy.nanoTime(), activation.wallMillis()));
   }
 
   /** To be asked before each run of the object's code. Returns the turn that it is to run on. */

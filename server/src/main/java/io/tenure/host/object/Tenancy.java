@@ -15,7 +15,6 @@ import io.tenure.wire.Answer;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Claim;
 import io.tenure.wire.ClaimResult;
-import io.tenure.wire.Commit;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.OpenTenancy;
 import io.tenure.wire.Operation;
@@ -261,12 +260,6 @@ public final class Tenancy implements TenancyView {
     if (isWindowFull == stream.hasRoom()) {
       isWindowFull = !stream.hasRoom();
     }
-  }
-
-  /** Returns the number of the batch that carries the commit. */
-  public long commit(String object, Commit commit) {
-    shared.commits().increment();
-    return stream.add(Operation.newBuilder().setObject(object).setCommit(commit).build());
   }
 
   public void hold(long batch, OutputGate.Output output) {

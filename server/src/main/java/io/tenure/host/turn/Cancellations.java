@@ -63,11 +63,9 @@ public final class Cancellations {
    * Tells the numbers of the items that a commit marks, as far as they are at most {@code upTo}.
    */
   public static void forEachIn(Commit commit, long upTo, LongConsumer cancelled) {
-    for (Entry write : commit.getWritesList().reversed()) {
+    for (Entry write : commit.systemWrites().reversed()) {
       ByteString key = write.getKey();
-      if (!StateKeys.isLasting(key)) {
-        return;
-      } else if (key.byteAt(0) == StateKeys.OUTBOX_ITEM && write.hasValue()) {
+      if (key.byteAt(0) == StateKeys.OUTBOX_ITEM && write.hasValue()) {
         long number = OutboxRows.numberIn(key);
         if (number <= upTo
             && OutboxRows.parse(OutboxItem.parser(), write.getValue()).getIsCancelled()) {

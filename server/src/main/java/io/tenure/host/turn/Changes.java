@@ -1,11 +1,15 @@
 package io.tenure.host.turn;
 
+import com.google.protobuf.ByteString;
 import io.tenure.host.reply.SocketPayloads;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.SocketOutput;
 import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.wire.Commit;
+import io.tenure.wire.Entry;
+import io.tenure.wire.RareParts;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * All that a turn has done to its object, but has not committed.
@@ -14,13 +18,43 @@ import java.util.List;
  *     transaction's steps may exceed its limit by this, which is at most 64 KiB for each call
  */
 public record Changes(
-    Commit commit, List<SocketOutput> socketOutputs, List<Outgoing> posted, long erasingBytes) {
-  public Changes(Commit commit, List<SocketOutput> socketOutputs, List<Outgoing> posted) {
-    this(commit, socketOutputs, posted, 0);
+    List<Entry> writes,
+    List<ByteString> events,
+    RareParts rare,
+    List<SocketOutput> socketOutputs,
+    List<Outgoing> posted,
+    long erasingBytes) {
+  /** Those of a commit, after some writes that it may replace. */
+  public static Changes of(List<Entry> earlier, Commit commit, List<SocketOutput> socketOutputs) {
+    List<Entry> writes = Stream.concat(earlier.stream(), commit.copyOfWrites().stream()).toList();
+    return new Changes(writes, commit.copyOfEvents(), commit.rare(), socketOutputs, List.of(), 0);
+  }
+
+  /** It has no epoch or sequence. */
+  public Commit toCommit() {
+    Commit.Builder commit = Commit.newBuilder().writeAll(writes);
+    events.forEach(commit::emit);
+    commit.rare().mergeFrom(rare);
+    return commit.build();
   }
 
   public boolean isEmpty() {
-    return commit.getSerializedSize() == 0 && socketOutputs.isEmpty() && posted.isEmpty();
+    return writes.isEmpty()
+        && events.isEmpty()
+        && rare.getSerializedSize() == 0
+        && socketOutputs.isEmpty()
+        && posted.isEmpty();
+  }
+
+  private long committedBytes() {
+    long bytes = rare.getSerializedSize();
+    for (Entry write : writes) {
+      bytes += write.getKey().size() + write.getValue().size();
+    }
+    for (ByteString event : events) {
+      bytes += event.size();
+    }
+    return bytes + (long) (writes.size() + events.size()) * Commit.WRITE_OVERHEAD_BYTES;
   }
 
   long postedBytes() {
@@ -28,7 +62,7 @@ public record Changes(
   }
 
   public long bytes() {
-    return postedBytes() + commit.getSerializedSize() + SocketPayloads.bytesOf(socketOutputs);
+    return postedBytes() + committedBytes() + SocketPayloads.bytesOf(socketOutputs);
   }
 
   /** Those that count towards a transaction's limits. */
@@ -40,6 +74,6 @@ public record Changes(
    * Whether one commit can hold them. Those of a single run always fit, but several calls add up.
    */
   public boolean fitOneCommit() {
-    return countedBytes() <= Limits.WRITTEN_BYTES && commit.getClearsCount() <= Limits.CLEARED_MAPS;
+    return countedBytes() <= Limits.WRITTEN_BYTES && rare.getClearsCount() <= Limits.CLEARED_MAPS;
   }
 }

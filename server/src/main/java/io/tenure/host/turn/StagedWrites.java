@@ -36,8 +36,6 @@ public final class StagedWrites {
   public boolean stageSlice() {
     for (int i = 0; i < WRITES_PER_SLICE && remaining.hasNext(); i++) {
       Entry write = remaining.next();
-      // The entry remembers its size.
-      var _ = write.getSerializedSize();
       inOrder.add(write);
       cache.write(write, StateCache.NO_BATCH_YET);
     }
@@ -57,7 +55,7 @@ public final class StagedWrites {
 
   /** The object's cache after this commit, or null if another commit has come between. */
   public StateCache cacheAfter(Commit commit, long batch) {
-    if (commit.getSequence() != sequence) {
+    if (commit.sequence() != sequence) {
       return null;
     }
     cache.assignBatch(batch);

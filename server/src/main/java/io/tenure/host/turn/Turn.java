@@ -21,6 +21,7 @@ import io.tenure.wire.KeyRange;
 import io.tenure.wire.Load;
 import io.tenure.wire.OutboxHead;
 import io.tenure.wire.Page;
+import io.tenure.wire.RareParts;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.Strikes;
 import java.util.ArrayList;
@@ -633,19 +634,27 @@ public final class Turn implements TurnState {
 
   /** Adds all that the turn has done to the object. */
   public void addTo(Commit.Builder commit) {
-    if (staged != null && staged.allWrites() != null) {
-      commit.addAllWrites(staged.allWrites());
-    } else {
-      writes.forEach((_, write) -> commit.addWrites(write));
+    commit.writeAll(writesInOrder());
+    events.forEach(commit::emit);
+    if (deletesObject || !clears.isEmpty() || strikes != null) {
+      addRarePartsTo(commit.rare());
     }
-    events.forEach(commit::addEvents);
+  }
+
+  private Collection<Entry> writesInOrder() {
+    return staged != null && staged.allWrites() != null ? staged.allWrites() : writes.values();
+  }
+
+  private RareParts.Builder addRarePartsTo(RareParts.Builder rare) {
     if (deletesObject || !clears.isEmpty()) {
-      commit.setDeletesObject(deletesObject).addAllClears(clears);
-      commit.setSkipsEventsThrough(skipsEventsThrough).setEmitsAfterDeletion(emitsAfterDeletion);
+      rare.setDeletesObject(deletesObject).addAllClears(clears);
+      rare.setSkipsEventsThrough(skipsEventsThrough).setEmitsAfterDeletion(emitsAfterDeletion);
     }
-    if (strikes != null) {
-      commit.setStrikes(strikes);
-    }
+    return strikes == null ? rare : rare.setStrikes(strikes);
+  }
+
+  public int clearCount() {
+    return clears.size();
   }
 
   public boolean needsCommit() {
@@ -684,10 +693,13 @@ public final class Turn implements TurnState {
   }
 
   public Changes changes() {
-    Commit.Builder commit = Commit.newBuilder();
-    addTo(commit);
     return new Changes(
-        commit.build(), List.copyOf(socketOutputs), List.copyOf(posted), erasingBytes);
+        List.copyOf(writesInOrder()),
+        List.copyOf(events),
+        addRarePartsTo(RareParts.newBuilder()).build(),
+        List.copyOf(socketOutputs),
+        List.copyOf(posted),
+        erasingBytes);
   }
 
   /** A copy for a run that will be thrown away. It is given the same answers to its calls. */
@@ -702,16 +714,16 @@ public final class Turn implements TurnState {
 
   /** Has a turn that has done nothing yet go on from where another ended. */
   public void adopt(Changes changes) {
-    Commit commit = changes.commit();
-    if (commit.getDeletesObject()) {
+    RareParts rare = changes.rare();
+    if (rare.getDeletesObject()) {
       deleteObject();
       followsDeletion = true;
-      emitsAfterDeletion = commit.getEmitsAfterDeletion();
-      skipsEventsThrough = commit.getSkipsEventsThrough();
+      emitsAfterDeletion = rare.getEmitsAfterDeletion();
+      skipsEventsThrough = rare.getSkipsEventsThrough();
     }
-    commit.getClearsList().forEach(keys -> clear(keys.getFrom(), keys.getTo()));
-    commit.getWritesList().forEach(this::write);
-    events.addAll(commit.getEventsList());
+    rare.getClearsList().forEach(keys -> clear(keys.getFrom(), keys.getTo()));
+    changes.writes().forEach(this::write);
+    events.addAll(changes.events());
     adoptedEvents = events.size();
     socketOutputs = new ArrayList<>(changes.socketOutputs());
     posted = new ArrayList<>(changes.posted());

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.group.Records;
 import io.tenure.kv.Table;
+import io.tenure.wire.Commit;
+import io.tenure.wire.Entry;
 import io.tenure.wire.Lease;
 import io.tenure.wire.LeaseOrBuilder;
 import io.tenure.wire.OutboxHead;
@@ -62,16 +64,17 @@ final class AlarmIndex {
   }
 
   /** Follows the writes of one commit, and notes on the lease where the object's row is. */
-  void update(String object, LoggedCommit commit, Lease.Builder lease) {
+  void update(String object, Commit commit, Lease.Builder lease) {
     long beforeMillis = wakeMillis(lease);
     if (commit.deletesObject()) {
       lease.clearAlarmMillis();
     }
-    for (LoggedWrite write : commit.writes()) {
-      if (write.key().equals(StateKeys.ALARMS)) {
-        lease.setAlarmMillis(write.hasValue() ? write.value().asReadOnlyByteBuffer().getLong() : 0);
-      } else if (write.key().equals(StateKeys.OUTBOX_HEAD)) {
-        lease.setOutboxMillis(Records.parse(OutboxHead.parser(), write.value()).getWakeMillis());
+    for (Entry write : commit.systemWrites()) {
+      if (write.getKey().equals(StateKeys.ALARMS)) {
+        lease.setAlarmMillis(
+            write.hasValue() ? write.getValue().asReadOnlyByteBuffer().getLong() : 0);
+      } else if (write.getKey().equals(StateKeys.OUTBOX_HEAD)) {
+        lease.setOutboxMillis(Records.parse(OutboxHead.parser(), write.getValue()).getWakeMillis());
       }
     }
     raiseOutboxBoundTo(lease.getOutboxMillis());

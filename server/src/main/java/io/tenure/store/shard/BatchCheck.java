@@ -6,6 +6,7 @@ import com.google.protobuf.Parser;
 import io.tenure.wire.Batch;
 import io.tenure.wire.ChannelPosition;
 import io.tenure.wire.Commit;
+import io.tenure.wire.CommitKey;
 import io.tenure.wire.DeadLetterHead;
 import io.tenure.wire.Entry;
 import io.tenure.wire.KeyRange;
@@ -13,10 +14,14 @@ import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Lengths;
 import io.tenure.wire.Operation;
+import io.tenure.wire.Operations;
+import io.tenure.wire.Operations.Step;
 import io.tenure.wire.OutboxHead;
 import io.tenure.wire.OutboxItem;
+import io.tenure.wire.RareParts;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.Status;
+import io.tenure.wire.UnreadableRecordException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -57,19 +62,26 @@ final class BatchCheck {
 
   private BatchCheck() {}
 
-  /** The strict check. */
-  static boolean mayBeLogged(Batch batch) {
-    return batch.getOperationsCount() <= MOST_OPERATIONS
-        && batch.getSerializedSize() <= LARGEST_BATCH_BYTES
-        && all(batch.getOperationsList(), BatchCheck::mayBeLogged)
-        && clearsFewRanges(batch)
-        && claimsNameFewKeys(batch);
+  /** The strict check. Returns the batch's operations, or null if it must not be logged. */
+  static List<Step> stepsIfSound(Batch batch) {
+    if (batch.getSerializedSize() > LARGEST_BATCH_BYTES || batch.getOldOperationsCount() > 0) {
+      return null;
+    }
+    List<Step> steps;
+    try {
+      steps = Operations.checked(batch, MOST_OPERATIONS);
+    } catch (UnreadableRecordException _) {
+      return null;
+    }
+    return all(steps, BatchCheck::mayBeLogged) && clearsFewRanges(steps) && claimsNameFewKeys(steps)
+        ? steps
+        : null;
   }
 
-  private static boolean claimsNameFewKeys(Batch batch) {
+  private static boolean claimsNameFewKeys(List<Step> steps) {
     int count = 0;
-    for (Operation operation : batch.getOperationsList()) {
-      List<String> keys = operation.getClaim().getKeysList();
+    for (Step step : steps) {
+      List<String> keys = step.other().getClaim().getKeysList();
       count += keys.size();
       if (count > MOST_KEYS_OF_CLAIMS || !all(keys, key -> Keys.timeOf(key) != Keys.NO_TIME)) {
         return false;
@@ -78,14 +90,14 @@ final class BatchCheck {
     return true;
   }
 
-  private static boolean clearsFewRanges(Batch batch) {
+  private static boolean clearsFewRanges(List<Step> steps) {
     Map<String, Set<KeyRange>> cleared = new HashMap<>();
-    for (Operation operation : batch.getOperationsList()) {
-      List<KeyRange> clears = operation.getCommit().getClearsList();
+    for (Step step : steps) {
+      List<KeyRange> clears = step.isCommit() ? step.commit().rare().getClearsList() : List.of();
       if (clears.size() > MOST_RANGES_PER_OBJECT) {
         return false;
       } else if (!clears.isEmpty()) {
-        Set<KeyRange> ranges = cleared.computeIfAbsent(operation.getObject(), _ -> new HashSet<>());
+        Set<KeyRange> ranges = cleared.computeIfAbsent(step.object(), _ -> new HashSet<>());
         if (ranges.addAll(clears) && ranges.size() > MOST_RANGES_PER_OBJECT) {
           return false;
         }
@@ -99,9 +111,9 @@ final class BatchCheck {
    * batch that no earlier version could apply. It passes one with an operation of a later version,
    * which has to stop the replica, because other replicas may have applied it.
    */
-  static boolean canBeApplied(LoggedBatch batch) {
-    return all(batch.steps(), BatchCheck::canBeApplied)
-        || batch.outline().getOperationsList().stream().anyMatch(BatchCheck::isOfALaterVersion);
+  static boolean canBeApplied(List<Step> steps) {
+    return all(steps, BatchCheck::canBeApplied)
+        || steps.stream().map(Step::other).anyMatch(BatchCheck::isOfALaterVersion);
   }
 
   private static boolean isOfALaterVersion(Operation operation) {
@@ -112,16 +124,18 @@ final class BatchCheck {
     return operation.getKindCase() == Operation.KindCase.KIND_NOT_SET;
   }
 
-  private static boolean canBeApplied(LoggedBatch.Step step) {
-    return step.commit() == null
-        ? !hasNoKind(step.other())
-        : all(step.commit().writes(), it -> canBeIndexed(it.key(), it.hasValue(), it.value()));
+  private static boolean canBeApplied(Step step) {
+    return step.isCommit()
+        ? all(step.commit().systemWrites(), BatchCheck::canBeIndexed)
+        : !hasNoKind(step.other());
   }
 
   /** The {@link AlarmIndex} and the {@link DeadLetterIndex} read these rows. */
-  private static boolean canBeIndexed(ByteString key, boolean hasValue, ByteString value) {
+  private static boolean canBeIndexed(Entry write) {
+    ByteString key = write.getKey();
+    ByteString value = write.getValue();
     if (key.equals(StateKeys.ALARMS)) {
-      return !hasValue || value.size() >= Long.BYTES;
+      return !write.hasValue() || value.size() >= Long.BYTES;
     }
     if (key.equals(StateKeys.DEAD_LETTER_HEAD)) {
       return holds(value, DeadLetterHead.parser(), _ -> true);
@@ -129,25 +143,42 @@ final class BatchCheck {
     return !key.equals(StateKeys.OUTBOX_HEAD) || holds(value, OutboxHead.parser(), _ -> true);
   }
 
-  private static boolean mayBeLogged(Operation operation) {
-    Commit commit = operation.getCommit();
-    return !hasNoKind(operation)
-        && Lengths.fits(operation.getObject())
-        && commit.getStrikes().getSerializedSize() <= LARGEST_STRIKES_BYTES
-        && all(commit.getWritesList(), BatchCheck::mayBeLogged)
-        && all(commit.getClearsList(), it -> Lengths.fits(it.getFrom()) && Lengths.fits(it.getTo()))
-        && mayBeLogged(commit.getKey());
+  private static boolean mayBeLogged(Step step) {
+    if (!step.isCommit()) {
+      return !hasNoKind(step.other()) && Lengths.fits(step.object());
+    }
+    Commit commit = step.commit();
+    RareParts rare = commit.rare();
+    for (Commit.Parts write = commit.parts(); write.nextWrite(); ) {
+      if (!Lengths.fitsStateKey(write.keyEnd() - write.keyStart())) {
+        return false;
+      }
+    }
+    return Lengths.fits(step.bytes(), step.nameStart(), step.nameEnd())
+        && rare.getStrikes().getSerializedSize() <= LARGEST_STRIKES_BYTES
+        && all(commit.systemWrites(), BatchCheck::mayBeLogged)
+        && all(rare.getClearsList(), it -> Lengths.fits(it.getFrom()) && Lengths.fits(it.getTo()))
+        && (!commit.hasKey() || mayBeLogged(commit.key()));
+  }
+
+  private static boolean mayBeLogged(CommitKey key) {
+    return (key.isPacked() || Lengths.fits(key.text()))
+        && Status.forNumber(key.statusValue()) != null
+        && isTime(key.recordedMillis())
+        && mayBeLogged(key.rest());
+  }
+
+  private static boolean isTime(long millis) {
+    return millis >= 0 && millis < LATEST_MILLIS;
   }
 
   /** The object's next host reads the lasting rows on its loop, and not in a turn. */
   private static boolean mayBeLogged(Entry write) {
     ByteString key = write.getKey();
-    if (!Lengths.fits(key)
-        || key.startsWith(StateKeys.END)
-        || !canBeIndexed(key, write.hasValue(), write.getValue())) {
+    if (key.startsWith(StateKeys.END) || !canBeIndexed(write)) {
       return false;
     }
-    return switch (key.isEmpty() ? 0 : key.byteAt(0)) {
+    return switch (key.byteAt(0)) {
       case StateKeys.OUTBOX_ITEM ->
           !write.hasValue() || holds(write.getValue(), OutboxItem.parser(), it -> isSound(key, it));
       case StateKeys.LAST_SENT, StateKeys.LAST_RECEIVED ->
@@ -163,8 +194,7 @@ final class BatchCheck {
         && Lengths.fits(record.getMarkerKey())
         && Lengths.fits(record.getTokenMarkerKey())
         && isKnown(record.getStatus())
-        && record.getRecordedMillis() >= 0
-        && record.getRecordedMillis() < LATEST_MILLIS
+        && isTime(record.getRecordedMillis())
         && record.getFiledMillis() == 0;
   }
 

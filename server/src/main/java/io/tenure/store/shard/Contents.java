@@ -3,6 +3,7 @@ package io.tenure.store.shard;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.kv.Table;
+import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Events;
 import io.tenure.wire.KeyRange;
@@ -30,20 +31,20 @@ final class Contents {
   }
 
   /** Notes on the lease what it has to know of the object's state and events. */
-  void write(String object, LoggedCommit commit, Lease.Builder lease) {
+  void write(String object, Commit commit, Lease.Builder lease) {
     if (commit.deletesObject()) {
-      lease.setLastEvent(Math.max(lease.getLastEvent(), commit.rest().getSkipsEventsThrough()));
+      lease.setLastEvent(Math.max(lease.getLastEvent(), commit.rare().getSkipsEventsThrough()));
       delete(object, lease);
     }
-    for (KeyRange keys : commit.rest().getClearsList()) {
+    for (KeyRange keys : commit.rare().getClearsList()) {
       state.clear(object, keys.getFrom(), keys.getTo(), lease);
     }
-    state.write(object, commit.writes(), lease);
+    state.write(object, commit, lease);
     long number = lease.getLastEvent();
-    lease.setLastEvent(number + commit.events().size());
-    for (byte[] event : commit.events()) {
+    lease.setLastEvent(number + commit.eventCount());
+    for (Commit.Parts event = commit.parts(); event.nextEvent(); ) {
       byte[] events = Rows.events(object);
-      table.putIn(events, Rows.event(++number), event);
+      table.putIn(events, Rows.event(++number), event.copyOfValue().toByteArray());
       if (number > eventsKept) {
         table.putIn(events, Rows.event(number - eventsKept), null);
       }

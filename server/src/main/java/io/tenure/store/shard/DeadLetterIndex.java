@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.group.Records;
 import io.tenure.kv.Table;
+import io.tenure.wire.Commit;
 import io.tenure.wire.DeadLetterCount;
 import io.tenure.wire.DeadLetterHead;
+import io.tenure.wire.Entry;
 import io.tenure.wire.Lease;
 import io.tenure.wire.LeaseOrBuilder;
 import io.tenure.wire.StateKeys;
@@ -37,13 +39,13 @@ final class DeadLetterIndex {
   }
 
   /** Follows the writes of one commit, once they are in the object's state. */
-  void update(String object, LoggedCommit commit, Lease.Builder lease) {
+  void update(String object, Commit commit, Lease.Builder lease) {
     if (!lease.getHasLastingRows()) {
       return;
     }
-    for (LoggedWrite write : commit.writes()) {
-      if (write.key().equals(StateKeys.DEAD_LETTER_HEAD)) {
-        DeadLetterHead head = Records.parse(DeadLetterHead.parser(), write.value());
+    for (Entry write : commit.systemWrites()) {
+      if (write.getKey().equals(StateKeys.DEAD_LETTER_HEAD)) {
+        DeadLetterHead head = Records.parse(DeadLetterHead.parser(), write.getValue());
         remove(object, lease);
         lease.setDeadLetters(head.getLetters()).setAreDeadLettersFull(head.getIsFull());
         change(object, lease, 1);

@@ -5,6 +5,7 @@ import io.tenure.group.Records;
 import io.tenure.kv.Table;
 import io.tenure.wire.Lease;
 import io.tenure.wire.LeaseOrBuilder;
+import io.tenure.wire.Operations.Step;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -51,13 +52,13 @@ final class Leases {
   }
 
   /** Looks at the leases that a batch will need, which is quicker for all together. */
-  void openAll(List<LoggedBatch.Step> operations) {
+  void openAll(List<Step> operations) {
     byte[][] rows = new byte[operations.size()][];
     Arrays.setAll(rows, i -> Rows.lease(operations.get(i).object()));
     cache.prefetch(rows);
     for (int i = 0; i < rows.length; i++) {
       String object = operations.get(i).object();
-      if (operations.get(i).commit() != null && !open.containsKey(object)) {
+      if (operations.get(i).isCommit() && !open.containsKey(object)) {
         open(object, rows[i]);
       }
     }

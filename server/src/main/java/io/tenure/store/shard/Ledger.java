@@ -5,9 +5,11 @@ import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult.Verdict;
 import io.tenure.wire.Claim;
 import io.tenure.wire.ClaimResult;
+import io.tenure.wire.Commit;
 import io.tenure.wire.Lease;
 import io.tenure.wire.LeaseOrBuilder;
 import io.tenure.wire.Operation;
+import io.tenure.wire.Operations.Step;
 import io.tenure.wire.Shares;
 import io.tenure.wire.TenancyRecord;
 import java.util.ArrayList;
@@ -80,8 +82,7 @@ final class Ledger {
   }
 
   /** Takes all of a batch or none of it. A resend changes nothing, and renews nothing. */
-  Verdict apply(LoggedBatch logged) {
-    Batch batch = logged.outline();
+  Verdict apply(Batch batch, List<Step> steps) {
     TenancyRecord tenancy = tenancies.find(batch.getTenancy());
     if (tenancy == null) {
       return Verdict.TENANCY_ENDED;
@@ -92,22 +93,23 @@ final class Ledger {
     if (batch.getNumber() > tenancy.getLastBatch() + 1) {
       return Verdict.GAP;
     }
-    if (!BatchCheck.canBeApplied(logged)) {
+    if (!BatchCheck.canBeApplied(steps)) {
       return Verdict.FENCED;
     }
-    leases.openAll(logged.steps());
-    if (!passesFence(logged.steps(), tenancy)) {
+    leases.openAll(steps);
+    if (!passesFence(steps, tenancy)) {
       return Verdict.FENCED;
     }
     tenancies.renew(tenancy, batch.getNumber());
-    for (LoggedBatch.Step step : logged.steps()) {
+    for (Step step : steps) {
       String object = step.object();
       Operation operation = step.other();
-      switch (step.commit() != null ? Operation.KindCase.COMMIT : operation.getKindCase()) {
-        case COMMIT -> {
-          assertFenced(object, batch.getTenancy(), step.commit());
-          write(object, step.commit());
-        }
+      if (step.isCommit()) {
+        assertFenced(object, batch.getTenancy(), step.commit());
+        write(object, step.commit());
+        continue;
+      }
+      switch (operation.getKindCase()) {
         case CLAIM -> claim(object, batch.getTenancy(), operation.getClaim());
         case RELEASE -> release(object, batch.getTenancy(), operation.getRelease().getEpoch());
         case GIVE_UP_SHARES -> heirs.giveUp(batch.getTenancy(), operation.getGiveUpShares());
@@ -125,18 +127,18 @@ final class Ledger {
     /** The tenancy does not hold the lease, or cannot know that it does. */
     static final Position NOWHERE = new Position(-1, -1);
 
-    boolean isFollowedBy(LoggedCommit commit) {
+    boolean isFollowedBy(Commit commit) {
       return sequence >= 0 && commit.epoch() == epoch && commit.sequence() == sequence + 1;
     }
   }
 
-  private boolean passesFence(List<LoggedBatch.Step> steps, TenancyRecord tenancy) {
+  private boolean passesFence(List<Step> steps, TenancyRecord tenancy) {
     Map<String, Position> reached = HashMap.newHashMap(steps.size());
-    for (LoggedBatch.Step step : steps) {
+    for (Step step : steps) {
       String object = step.object();
       long inheritedEpoch = step.other().getClaim().getInheritedEpoch();
       Position position = reached.get(object);
-      LoggedCommit commit = step.commit();
+      Commit commit = step.commit();
       if (commit != null) {
         if (!(position != null ? position : positionOf(object, tenancy)).isFollowedBy(commit)) {
           return false;
@@ -229,7 +231,7 @@ final class Ledger {
   }
 
   /** The fence judges a whole batch beforehand. This checks each commit as its turn comes. */
-  private void assertFenced(String object, long tenancy, LoggedCommit commit) {
+  private void assertFenced(String object, long tenancy, Commit commit) {
     assert leases.view(object).getTenancy() == tenancy : "only the holder of the lease writes";
     assert leases.view(object).getEpoch() == commit.epoch() : "a commit has the lease's epoch";
     assert leases.view(object).getSequence() + 1 == commit.sequence()
@@ -238,23 +240,23 @@ final class Ledger {
         : "nothing is written to an object that has left";
   }
 
-  private void write(String object, LoggedCommit commit) {
+  private void write(String object, Commit commit) {
     Lease.Builder next = leases.edit(object).setSequence(commit.sequence());
     contents.write(object, commit, next);
     alarms.update(object, commit, next);
     names.update(object, commit, next);
     deadLetters.update(object, commit, next);
     if (commit.hasKey()) {
-      keys.add(object, commit.key(), next);
+      keys.add(object, commit.key().toRecord(), next);
     }
-    if (commit.rest().getHasNoOldKeys()) {
+    if (commit.rare().getHasNoOldKeys()) {
       next.setHasNoOldKeys(true);
     }
-    if (commit.rest().hasStrikes()) {
-      next.setStrikes(commit.rest().getStrikes());
+    if (commit.rare().hasStrikes()) {
+      next.setStrikes(commit.rare().getStrikes());
     }
     if (next.getLeavingTo() != 0) {
-      moves.note(object, next, commit.toMessage());
+      moves.note(object, next, commit.copy());
     }
   }
 
@@ -293,15 +295,13 @@ final class Ledger {
    * @param onAnothers takes each claimed object that another heir must give up first, and that
    *     heir's host. It is called on any thread, or never
    */
-  void prepare(Batch batch, BiConsumer<String, String> onAnothers) {
+  void prepare(long tenancy, List<Operation> claims, BiConsumer<String, String> onAnothers) {
     List<String> claimed = new ArrayList<>(0);
     List<String> inOthersShares = new ArrayList<>(0);
-    for (Operation operation : batch.getOperationsList()) {
-      if (operation.hasClaim() && operation.getClaim().getInheritedEpoch() == 0) {
-        TenancyRecord heir = heirs.heirOf(Shares.of(operation.getObject()));
-        boolean isAnothers = heir != null && heir.getId() != batch.getTenancy();
-        (isAnothers ? inOthersShares : claimed).add(operation.getObject());
-      }
+    for (Operation claim : claims) {
+      TenancyRecord heir = heirs.heirOf(Shares.of(claim.getObject()));
+      boolean isAnothers = heir != null && heir.getId() != tenancy;
+      (isAnothers ? inOthersShares : claimed).add(claim.getObject());
     }
     leases.fetchAhead(claimed);
     if (!inOthersShares.isEmpty()) {

@@ -1,9 +1,10 @@
 package io.tenure.store.shard;
 
-import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.group.Records;
 import io.tenure.kv.Table;
 import io.tenure.legacy.EarlierFormats;
+import io.tenure.legacy.OldCommits;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Lease;
 import io.tenure.wire.LeaseOrBuilder;
@@ -315,17 +316,24 @@ final class MoveRules {
     ledger.importer.addRows(piece.getRowsList());
     ledger.keys.adoptMarks(object, piece.getKeyHashes());
     piece.getKeysList().forEach(key -> ledger.keys.adopt(object, key));
-    for (ByteString bytes : piece.getCommitsList()) {
-      LoggedCommit commit = LoggedCommit.of(bytes);
+    for (Commit commit : commitsOf(piece)) {
       ledger.contents.write(object, commit, next);
       if (commit.hasKey()) {
-        ledger.keys.add(object, commit.key(), next);
+        ledger.keys.add(object, commit.key().toRecord(), next);
       }
     }
     if (piece.getNumber() > 1 && piece.hasLease()) {
       next = arriving(next, piece);
     }
     leases.put(object, next.setIncomingPieces(piece.getNumber()).build());
+  }
+
+  private static List<Commit> commitsOf(MovePiece piece) {
+    try {
+      return OldCommits.commitsOf(piece);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a log entry is unreadable", e);
+    }
   }
 
   /** The source's lease, but until the object opens here, any forwarding record still holds. */

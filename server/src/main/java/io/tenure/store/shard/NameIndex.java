@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import io.tenure.group.Scans;
 import io.tenure.kv.Table;
+import io.tenure.wire.Commit;
+import io.tenure.wire.Entry;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.Lease;
 import io.tenure.wire.ListNames;
@@ -30,7 +32,7 @@ record NameIndex(Table table) {
   private static final ByteString AFTER_TEXT = ByteString.copyFrom(new byte[] {(byte) 0xff});
 
   /** An object is listed from its first write or event until it is deleted. */
-  void update(String object, LoggedCommit commit, Lease.Builder lease) {
+  void update(String object, Commit commit, Lease.Builder lease) {
     if (lease.getHasLastingRows()) {
       updatePrepared(object, commit, lease);
     }
@@ -38,18 +40,27 @@ record NameIndex(Table table) {
       return;
     }
     boolean exists =
-        commit.writes().stream().anyMatch(it -> it.hasValue() && !StateKeys.isLasting(it.key()))
-            || (!commit.events().isEmpty() && !commit.deletesObject())
-            || commit.rest().getEmitsAfterDeletion();
+        writesState(commit)
+            || (commit.eventCount() > 0 && !commit.deletesObject())
+            || commit.rare().getEmitsAfterDeletion();
     if (exists != lease.getIsListed()) {
       table.putIn(Rows.names(), object.getBytes(UTF_8), exists ? NO_VALUE : null);
       lease.setIsListed(exists);
     }
   }
 
-  private void updatePrepared(String object, LoggedCommit commit, Lease.Builder lease) {
-    for (LoggedWrite write : commit.writes()) {
-      if (!write.key().isEmpty() && write.key().byteAt(0) == StateKeys.PREPARED) {
+  private static boolean writesState(Commit commit) {
+    for (Commit.Parts write = commit.parts(); write.nextWrite(); ) {
+      if (write.hasValue() && !write.isLasting()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void updatePrepared(String object, Commit commit, Lease.Builder lease) {
+    for (Entry write : commit.systemWrites()) {
+      if (write.getKey().byteAt(0) == StateKeys.PREPARED) {
         lease.setPreparedSequence(write.hasValue() ? commit.sequence() : 0);
         putPrepared(object, lease.getPreparedSequence());
         return;

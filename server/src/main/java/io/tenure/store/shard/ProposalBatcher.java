@@ -68,14 +68,13 @@ final class ProposalBatcher {
     return Math.max(lastApplied, lastLogged(tenancy)) + 1;
   }
 
-  Offer offer(Command.Builder command, long lastApplied) {
+  Offer offer(Command.Builder command, int operations, long lastApplied) {
     Batch batch = command.getBatch();
     long expected = nextOf(batch.getTenancy(), lastApplied);
     if (batch.getNumber() == expected) {
       latestByTenancy.put(
           batch.getTenancy(), new Logged(command.getHost(), expected, next.getNumber()));
-      entryPace.logged(
-          batch.getOperationsCount(), latestByTenancy.size(), loop.cpuLoad(), loop.nanoTime());
+      entryPace.logged(operations, latestByTenancy.size(), loop.cpuLoad(), loop.nanoTime());
       add(command);
       boolean isFirstCopy = highestByTenancy.getOrDefault(batch.getTenancy(), 0L) < expected;
       highestByTenancy.merge(batch.getTenancy(), expected, Math::max);

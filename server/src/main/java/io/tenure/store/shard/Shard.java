@@ -6,8 +6,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.group.Leadership;
 import io.tenure.group.Machine;
+import io.tenure.group.Records;
 import io.tenure.group.Scans;
 import io.tenure.group.Watchers;
+import io.tenure.legacy.OldCommits;
 import io.tenure.loop.Loop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
@@ -23,6 +25,8 @@ import io.tenure.wire.Leader;
 import io.tenure.wire.Lengths;
 import io.tenure.wire.OpenTenancy;
 import io.tenure.wire.Operation;
+import io.tenure.wire.Operations;
+import io.tenure.wire.Operations.Step;
 import io.tenure.wire.Question;
 import io.tenure.wire.Roster;
 import io.tenure.wire.ShardEntry;
@@ -33,7 +37,6 @@ import io.tenure.wire.WakeUpResult;
 import io.tenure.wire.WhoLeads;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -185,25 +188,36 @@ public final class Shard implements Machine {
       expiry.unsettle(batch.getTenancy(), loop.nanoTime());
     }
     Optional<Verdict> verdict = ledger.settled(batch);
-    if (!BatchCheck.mayBeLogged(batch)) {
+    List<Step> steps = BatchCheck.stepsIfSound(batch);
+    if (steps == null) {
       // The host gives up its tenancy, and tells its callers that their outcomes are unknown.
-      report(host.node(), batch, Verdict.FENCED);
+      report(host.node(), batch, List.of(), Verdict.FENCED);
     } else if (verdict.isPresent()) {
-      report(host.node(), batch, verdict.get());
+      report(host.node(), batch, UnusedNames.awaitedClaims(steps, List.of()), verdict.get());
     } else {
       long lastApplied = ledger.tenancies.lastBatchOf(batch.getTenancy());
       // Checking claims reads their leases, which is wasted on a batch that will not be logged.
       Command.Builder command =
           batch.getNumber() == batcher.nextOf(batch.getTenancy(), lastApplied)
-              ? unused.commandFor(host.node(), batch, reservations)
+              ? unused.commandFor(host.node(), batch, steps, reservations)
               : Command.newBuilder().setBatch(batch);
-      switch (batcher.offer(command, lastApplied)) {
+      switch (batcher.offer(
+          command, steps.size() - command.getDeferredClaimsCount(), lastApplied)) {
         // An heir that is asked now has made way by the time that the claim is repeated.
-        case LOGGED -> ledger.prepare(command.getBatch(), this::askHeirToMakeWay);
+        case LOGGED -> prepareClaims(command, steps);
         case LOGGED_BEFORE -> {}
-        case FOLLOWS_GAP -> report(host.node(), batch, Verdict.GAP);
+        case FOLLOWS_GAP -> report(host.node(), batch, List.of(), Verdict.GAP);
       }
     }
+  }
+
+  private void prepareClaims(Command.Builder logged, List<Step> sent) {
+    List<Step> steps =
+        logged.getDeferredClaimsCount() == 0 ? sent : Operations.of(logged.getBatch());
+    ledger.prepare(
+        logged.getBatch().getTenancy(),
+        UnusedNames.awaitedClaims(steps, List.of()),
+        this::askHeirToMakeWay);
   }
 
   /** The asker names the index of all that it knows to be applied, so no answer misses that. */
@@ -324,9 +338,7 @@ public final class Shard implements Machine {
 
   @Override
   public void apply(long index, ByteString bytes) {
-    LoggedEntry logged = LoggedEntry.of(bytes);
-    ShardEntry entry = logged.outline();
-    Iterator<LoggedBatch> batches = logged.batches().iterator();
+    ShardEntry entry = Records.parseSharing(ShardEntry.parser(), bytes);
     List<Runnable> answers = new ArrayList<>();
     boolean mayHaveEnded = false;
     ledger.keys.useFormat(entry.getFormat());
@@ -335,11 +347,19 @@ public final class Shard implements Machine {
       String host = command.getHost();
       switch (command.getKindCase()) {
         case BATCH -> {
-          Verdict verdict = ledger.apply(batches.next());
+          Batch batch = OldCommits.upgraded(command.getBatch());
+          List<Step> steps = Operations.of(batch);
+          Verdict verdict = ledger.apply(batch, steps);
           if (verdict == Verdict.GAP) {
-            batcher.forget(command.getBatch().getTenancy());
+            batcher.forget(batch.getTenancy());
           }
-          answers.add(() -> report(host, UnusedNames.withDeferredClaims(command), verdict));
+          answers.add(
+              () ->
+                  report(
+                      host,
+                      batch,
+                      UnusedNames.awaitedClaims(steps, command.getDeferredClaimsList()),
+                      verdict));
         }
         case OPEN -> {
           var answer =
@@ -392,7 +412,7 @@ public final class Shard implements Machine {
    * Claims are answered from the leases as they are now, so that a resent batch gets its answer
    * too. A host does not release or claim an object until it has that answer.
    */
-  private void report(String host, Batch batch, Verdict verdict) {
+  private void report(String host, Batch batch, List<Operation> claims, Verdict verdict) {
     BatchResult.Builder result =
         resultOf(batch, verdict)
             .setHoldsMessages(backups.holdsMessages())
@@ -402,12 +422,8 @@ public final class Shard implements Machine {
             .setPace(batcher.pace())
             .setLeaderNanos(loop.nanoTime());
     ledger.heirs.describe(batch.getTenancy(), result);
-    for (Operation operation : batch.getOperationsList()) {
-      if (verdict == Verdict.APPLIED
-          && operation.hasClaim()
-          && operation.getClaim().getInheritedEpoch() == 0) {
-        result.addClaims(outcomeOf(operation, host, batch.getTenancy()));
-      }
+    if (verdict == Verdict.APPLIED) {
+      claims.forEach(claim -> result.addClaims(outcomeOf(claim, host, batch.getTenancy())));
     }
     parts.outbox().send(Address.host(host), result.build());
   }
@@ -493,7 +509,7 @@ public final class Shard implements Machine {
     for (TenancyRecord tenancy : ledger.tenancies.alive()) {
       if (commitMillis > tenancy.getTerms().getLengthMillis()) {
         Batch none = Batch.newBuilder().setTenancy(tenancy.getId()).build();
-        report(tenancy.getHost(), none, Verdict.APPLIED);
+        report(tenancy.getHost(), none, List.of(), Verdict.APPLIED);
       }
     }
   }

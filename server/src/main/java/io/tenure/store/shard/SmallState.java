@@ -24,10 +24,10 @@ final class SmallState {
   private SmallState() {}
 
   /** The page after this write, or null if that would be too large. */
-  static ByteString after(ByteString page, LoggedWrite write) {
+  static ByteString after(ByteString page, Entry write) {
     byte[] old = page.toByteArray();
-    byte[] key = write.keyBytes;
-    int totalBytes = write.hasValue() ? write.encodedBytes() : 0;
+    byte[] key = write.getKey().toByteArray();
+    int totalBytes = write.hasValue() ? write.getSerializedSize() : 0;
     int endOfLower = 0;
     int startOfHigher = 0;
     for (int at = 0; at < old.length; ) {
@@ -44,9 +44,8 @@ final class SmallState {
     return totalBytes > MOST_BYTES ? null : splice(old, endOfLower, write, startOfHigher);
   }
 
-  private static ByteString splice(
-      byte[] old, int endOfLower, LoggedWrite write, int startOfHigher) {
-    int entryBytes = write.encodedBytes();
+  private static ByteString splice(byte[] old, int endOfLower, Entry write, int startOfHigher) {
+    int entryBytes = write.getSerializedSize();
     int writtenBytes = write.hasValue() ? headerBytes(entryBytes) + entryBytes : 0;
     int higherBytes = old.length - startOfHigher;
     byte[] page = new byte[endOfLower + writtenBytes + higherBytes];
@@ -56,7 +55,7 @@ final class SmallState {
       if (write.hasValue()) {
         output.writeRawByte(ENTRY_TAG);
         output.writeUInt32NoTag(entryBytes);
-        write.encodeTo(output);
+        write.writeTo(output);
       }
       output.writeRawBytes(old, startOfHigher, higherBytes);
     } catch (IOException e) {

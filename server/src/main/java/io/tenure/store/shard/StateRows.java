@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.group.Records;
 import io.tenure.kv.Table;
+import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Load;
@@ -22,11 +23,11 @@ record StateRows(Table table) {
   private static final Comparator<ByteString> ORDER =
       ByteString.unsignedLexicographicalComparator();
 
-  void write(String object, List<LoggedWrite> writes, Lease.Builder lease) {
-    for (LoggedWrite write : writes) {
-      if (!isEager(write.key())) {
+  void write(String object, Commit commit, Lease.Builder lease) {
+    for (Entry write : commit.copyOfWrites()) {
+      if (!isEager(write.getKey())) {
         lease.setHasLazyRows(true);
-        lease.setHasLastingRows(lease.getHasLastingRows() || StateKeys.isLasting(write.key()));
+        lease.setHasLastingRows(lease.getHasLastingRows() || StateKeys.isLasting(write.getKey()));
         put(object, write);
       } else if (lease.getHasEagerRows()) {
         put(object, write);
@@ -36,13 +37,13 @@ record StateRows(Table table) {
     }
   }
 
-  private void writeInLease(String object, LoggedWrite write, Lease.Builder lease) {
+  private void writeInLease(String object, Entry write, Lease.Builder lease) {
     ByteString small = SmallState.after(lease.getSmallState(), write);
     if (small != null) {
       lease.setSmallState(small);
       return;
     }
-    entriesIn(lease.getSmallState()).forEach(entry -> put(object, LoggedWrite.of(entry)));
+    entriesIn(lease.getSmallState()).forEach(entry -> put(object, entry));
     put(object, write);
     lease.clearSmallState().setHasEagerRows(true);
   }
@@ -133,8 +134,11 @@ record StateRows(Table table) {
     return true;
   }
 
-  private void put(String object, LoggedWrite write) {
-    table.putIn(Rows.state(object), write.keyBytes, write.valueBytes);
+  private void put(String object, Entry write) {
+    table.putIn(
+        Rows.state(object),
+        write.getKey().toByteArray(),
+        write.hasValue() ? write.getValue().toByteArray() : null);
   }
 
   private static List<Entry> entriesIn(ByteString smallState) {

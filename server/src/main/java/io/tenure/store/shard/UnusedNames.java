@@ -6,13 +6,18 @@ import io.tenure.store.trial.TrialLeases;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Claim;
 import io.tenure.wire.Command;
 import io.tenure.wire.Contested;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Operation;
+import io.tenure.wire.Operations;
+import io.tenure.wire.Operations.Step;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.TenancyRecord;
 import io.tenure.wire.TrialLease;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -105,13 +110,12 @@ final class UnusedNames {
   }
 
   /** The command that logs a batch, without those of its claims that must wait. */
-  Command.Builder commandFor(String host, Batch batch, Reservations reservations) {
+  Command.Builder commandFor(
+      String host, Batch batch, List<Step> steps, Reservations reservations) {
     Command.Builder command = Command.newBuilder().setHost(host);
-    if (batch.getOperationsList().stream().noneMatch(Operation::hasClaim)) {
-      return command.setBatch(batch);
-    }
-    Batch.Builder rest = batch.toBuilder().clearOperations();
-    for (Operation operation : batch.getOperationsList()) {
+    List<Step> kept = new ArrayList<>(steps.size());
+    for (Step step : steps) {
+      Operation operation = step.other();
       String object = operation.getObject();
       boolean isPutOff =
           operation.getClaim().getInheritedEpoch() != 0
@@ -125,21 +129,29 @@ final class UnusedNames {
       if (isPutOff) {
         command.addDeferredClaims(object);
       } else {
-        rest.addOperations(operation);
+        kept.add(step);
       }
     }
-    return command.setBatch(rest);
+    if (kept.size() == steps.size()) {
+      return command.setBatch(batch);
+    }
+    var rest = new Operations.Builder(batch.getOperations().size());
+    kept.forEach(rest::add);
+    return command.setBatch(batch.toBuilder().setOperations(rest.build()));
   }
 
-  /** The batch of such a command with all of its claims, since its host awaits their outcomes. */
-  static Batch withDeferredClaims(Command command) {
-    if (command.getDeferredClaimsCount() == 0) {
-      return command.getBatch();
+  /** The claims whose outcomes a batch's host awaits. Those that were put off are among them. */
+  static List<Operation> awaitedClaims(List<Step> steps, List<String> deferred) {
+    List<Operation> claims = new ArrayList<>(0);
+    for (Step step : steps) {
+      if (step.other().hasClaim() && step.other().getClaim().getInheritedEpoch() == 0) {
+        claims.add(step.other());
+      }
     }
-    Batch.Builder batch = command.getBatch().toBuilder();
-    for (String object : command.getDeferredClaimsList()) {
-      batch.addOperationsBuilder().setObject(object).getClaimBuilder();
+    for (String object : deferred) {
+      claims.add(
+          Operation.newBuilder().setObject(object).setClaim(Claim.getDefaultInstance()).build());
     }
-    return batch.build();
+    return claims;
   }
 }

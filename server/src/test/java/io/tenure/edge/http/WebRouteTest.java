@@ -5,13 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
 import io.tenure.cluster.Layout;
+import io.tenure.legacy.ProtoOperation;
 import io.tenure.security.tokens.SigningKeys;
 import io.tenure.security.tokens.TokenIssuer;
 import io.tenure.security.tokens.TokenVerifier;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Batches;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Formats;
-import io.tenure.wire.Operation;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -238,10 +239,10 @@ class WebRouteTest {
     assertThat(send("POST", "/v1/objects/depot/x/add", "", writer)).endsWith("1");
   }
 
-  private List<Operation> operations() {
+  private List<ProtoOperation> operations() {
     return messages.stream()
         .flatMap(
-            it -> it instanceof Batch batch ? batch.getOperationsList().stream() : Stream.empty())
+            it -> it instanceof Batch batch ? Batches.operationsOf(batch).stream() : Stream.empty())
         .filter(it -> it.hasClaim() || it.hasCommit())
         .toList();
   }

@@ -82,7 +82,7 @@ class ClearingTest {
   }
 
   private void commit(Turn turn) {
-    Commit.Builder commit = live.nextCommit();
+    Commit.Builder commit = live.begin(Commit.newBuilder());
     turn.addTo(commit);
     live.committed(commit.build(), 1);
   }

@@ -83,10 +83,11 @@ class StagedWritesTest {
   }
 
   private static Commit commit(LiveObject live, Turn turn, long batch) {
-    Commit.Builder commit = live.nextCommit();
+    Commit.Builder commit = live.begin(Commit.newBuilder());
     turn.addTo(commit);
-    live.committed(commit.build(), batch, turn.staged());
-    return commit.build();
+    Commit built = commit.build();
+    live.committed(built, batch, turn.staged());
+    return built;
   }
 
   private static List<Map.Entry<ByteString, ByteString>> rowsOf(LiveObject live) {

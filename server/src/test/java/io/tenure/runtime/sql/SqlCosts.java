@@ -74,10 +74,10 @@ public final class SqlCosts {
     if (turn.writes().isEmpty()) {
       return 0;
     }
-    Commit.Builder next = object.nextCommit();
+    Commit.Builder next = object.begin(Commit.newBuilder());
     turn.addTo(next);
     Commit commit = next.build();
     object.committed(commit, 0);
-    return commit.getSerializedSize();
+    return commit.size();
   }
 }

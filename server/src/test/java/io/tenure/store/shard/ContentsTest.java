@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tenure.kv.MemoryTable;
-import io.tenure.wire.Commit;
+import io.tenure.legacy.OldCommits;
+import io.tenure.legacy.ProtoCommit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Events;
 import io.tenure.wire.Lease;
@@ -35,7 +36,7 @@ class ContentsTest {
       NavigableMap<ByteString, Entry> model =
           new TreeMap<>(ByteString.unsignedLexicographicalComparator());
       for (int turn = 0; turn < 20; turn++) {
-        Commit.Builder commit = Commit.newBuilder();
+        ProtoCommit.Builder commit = ProtoCommit.newBuilder();
         for (int i = random.nextInt(4); i > 0; i--) {
           Entry.Builder write = commit.addWritesBuilder().setKey(key(random.nextInt(10)));
           if (random.nextInt(3) > 0) {
@@ -70,7 +71,7 @@ class ContentsTest {
     var stored = new StoredObject();
     Entry cell = Entry.newBuilder().setKey(key(0)).setValue(ByteString.copyFromUtf8("1")).build();
 
-    stored.write(Commit.newBuilder().addWrites(cell).build());
+    stored.write(ProtoCommit.newBuilder().addWrites(cell).build());
 
     assertThat(stored.rows()).isZero();
     assertThat(stored.inLease())
@@ -80,7 +81,7 @@ class ContentsTest {
   @Test
   void entryIsLargerThanALoadAllows_thePageIsEmptyAndSaysWhy() {
     var stored = new StoredObject();
-    stored.write(Commit.newBuilder().addWrites(entry(7, 2000)).build());
+    stored.write(ProtoCommit.newBuilder().addWrites(entry(7, 2000)).build());
 
     Page page = stored.load(EVERYTHING.toBuilder().setMostBytes(1000).build());
 
@@ -90,8 +91,8 @@ class ContentsTest {
 
   @Test
   void stateLeavesItsLeaseWhileALoadWaits_thePageHasEachKeyOnce() {
-    Lease before = write(Commit.newBuilder().addWrites(entry(0, 1)).addWrites(entry(7, 1)));
-    write(Commit.newBuilder().addWrites(entry(1, 200)));
+    Lease before = write(ProtoCommit.newBuilder().addWrites(entry(0, 1)).addWrites(entry(7, 1)));
+    write(ProtoCommit.newBuilder().addWrites(entry(1, 200)));
 
     assertThat(contents.load(OBJECT, before, EVERYTHING).getEntriesList())
         .containsExactly(entry(0, 1), entry(7, 1));
@@ -100,7 +101,7 @@ class ContentsTest {
   @Test
   void oldestEventsAreDroppedWhileAReadWaits_theRestKeepTheirNumbers() {
     for (int number = 1; number <= Contents.EVENTS_KEPT + 2; number++) {
-      write(Commit.newBuilder().addEvents(ByteString.copyFromUtf8("event " + number)));
+      write(ProtoCommit.newBuilder().addEvents(ByteString.copyFromUtf8("event " + number)));
     }
 
     Events page =
@@ -114,7 +115,7 @@ class ContentsTest {
 
   @Test
   void eventsTakeMoreThanWasAskedFor_thePageIsEmptyAndSaysSo() {
-    write(Commit.newBuilder().addEvents(ByteString.copyFrom(new byte[1000])));
+    write(ProtoCommit.newBuilder().addEvents(ByteString.copyFrom(new byte[1000])));
     ReadEvents.Builder read = ReadEvents.newBuilder().setUpTo(1);
 
     Events tooSmall = contents.events(OBJECT, read.setMostBytes(999).build(), leaseAfterEvents(1));
@@ -124,8 +125,8 @@ class ContentsTest {
     assertThat(enough).matches(page -> !page.getIsCutShort() && page.getDataCount() == 1);
   }
 
-  private Lease write(Commit.Builder commit) {
-    contents.write(OBJECT, LoggedCommit.of(commit.build().toByteString()), lease);
+  private Lease write(ProtoCommit.Builder commit) {
+    contents.write(OBJECT, OldCommits.upgraded(commit), lease);
     table.commit(table.appliedIndex() + 1);
     return lease.build();
   }

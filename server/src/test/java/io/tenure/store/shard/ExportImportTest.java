@@ -7,9 +7,9 @@ import static io.tenure.wire.SnapshotOrder.Action.TAKE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tenure.legacy.ProtoCommit;
 import io.tenure.store.export.HeldSnapshots;
 import io.tenure.testkit.Keys;
-import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.FoundKey;
@@ -55,10 +55,11 @@ class ExportImportTest {
     ByteString alarm = ByteString.copyFrom(ByteBuffer.allocate(8).putLong(1L << 50).array());
     source.write(
         "timer/t",
-        Commit.newBuilder().addWrites(Entry.newBuilder().setKey(StateKeys.ALARMS).setValue(alarm)));
-    source.write("chat/gone", Commit.newBuilder().addEvents(copyFromUtf8("1")));
-    source.write("chat/gone", Commit.newBuilder().setDeletesObject(true));
-    source.write("chat/here", Commit.newBuilder().addEvents(copyFromUtf8("1")));
+        ProtoCommit.newBuilder()
+            .addWrites(Entry.newBuilder().setKey(StateKeys.ALARMS).setValue(alarm)));
+    source.write("chat/gone", ProtoCommit.newBuilder().addEvents(copyFromUtf8("1")));
+    source.write("chat/gone", ProtoCommit.newBuilder().setDeletesObject(true));
+    source.write("chat/here", ProtoCommit.newBuilder().addEvents(copyFromUtf8("1")));
     // A kind of series that a later feature might add.
     byte[] series = Rows.state(OBJECT);
     series[series.length - 1] = 'z';
@@ -197,14 +198,14 @@ class ExportImportTest {
     return source.ask(Question.newBuilder().setReleaseMessages(snapshot)).getMessagesWereHeld();
   }
 
-  private Commit.Builder keyed(String key) {
+  private ProtoCommit.Builder keyed(String key) {
     KeyRecord.Builder record =
         KeyRecord.newBuilder()
             .setKey(key)
             .setStatus(Status.OK)
             .setValue(copyFromUtf8("result of " + key))
             .setRecordedMillis(source.loop.wallMillis());
-    return Commit.newBuilder().setKey(record);
+    return ProtoCommit.newBuilder().setKey(record);
   }
 
   private static Entry.Builder entry(String key, String value) {

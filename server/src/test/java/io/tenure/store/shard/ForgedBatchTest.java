@@ -8,20 +8,22 @@ import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
 import io.tenure.group.Machine;
 import io.tenure.kv.MemoryTable;
+import io.tenure.legacy.ProtoBatch;
+import io.tenure.legacy.ProtoCommit;
+import io.tenure.legacy.ProtoOperation;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.BatchResult.Verdict;
+import io.tenure.wire.Batches;
 import io.tenure.wire.Claim;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Command;
-import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.OpenTenancy;
-import io.tenure.wire.Operation;
 import io.tenure.wire.OutboxItem;
 import io.tenure.wire.Question;
 import io.tenure.wire.ShardEntry;
@@ -42,10 +44,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ForgedBatchTest {
   private static final String OBJECT = "counter/x";
   private static final ByteString GARBAGE = ByteString.copyFrom(new byte[] {-1});
-  private static final Operation CLAIM =
-      Operation.newBuilder().setObject(OBJECT).setClaim(Claim.getDefaultInstance()).build();
-  private static final Operation OF_A_LATER_VERSION =
-      Operation.newBuilder()
+  private static final ProtoOperation CLAIM =
+      ProtoOperation.newBuilder().setObject(OBJECT).setClaim(Claim.getDefaultInstance()).build();
+  private static final ProtoOperation OF_A_LATER_VERSION =
+      ProtoOperation.newBuilder()
           .setUnknownFields(
               UnknownFieldSet.newBuilder()
                   .addField(999, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
@@ -70,14 +72,14 @@ class ForgedBatchTest {
     send(batch(1, 1, CLAIM));
   }
 
-  static Stream<Operation> thatEarlierVersionsLoggedAndThrewOn() {
+  static Stream<ProtoOperation> thatEarlierVersionsLoggedAndThrewOn() {
     return Stream.of(
-        Operation.newBuilder().setObject(OBJECT).build(),
+        ProtoOperation.newBuilder().setObject(OBJECT).build(),
         write(StateKeys.ALARMS, GARBAGE),
         write(StateKeys.OUTBOX_HEAD, GARBAGE));
   }
 
-  static Stream<Operation> malformed() {
+  static Stream<ProtoOperation> malformed() {
     return Stream.concat(
         thatEarlierVersionsLoggedAndThrewOn(),
         Stream.of(
@@ -92,14 +94,15 @@ class ForgedBatchTest {
             write(ByteString.copyFrom(new byte[] {StateKeys.LAST_RECEIVED}), GARBAGE),
             write(ByteString.copyFrom(new byte[] {StateKeys.KEPT_ANSWER}), GARBAGE),
             commit(
-                Commit.newBuilder().setStrikes(Strikes.newBuilder().setReason("x".repeat(5000)))),
-            commit(Commit.newBuilder().setKey(KeyRecord.newBuilder().setStatusValue(77))),
-            commit(Commit.newBuilder().setKey(KeyRecord.newBuilder().setRecordedMillis(-1)))));
+                ProtoCommit.newBuilder()
+                    .setStrikes(Strikes.newBuilder().setReason("x".repeat(5000)))),
+            commit(ProtoCommit.newBuilder().setKey(KeyRecord.newBuilder().setStatusValue(77))),
+            commit(ProtoCommit.newBuilder().setKey(KeyRecord.newBuilder().setRecordedMillis(-1)))));
   }
 
   @ParameterizedTest(name = "{index}")
   @MethodSource("malformed")
-  void aBatchIsMalformed_itIsRefusedAndNotLogged(Operation operation) {
+  void aBatchIsMalformed_itIsRefusedAndNotLogged(ProtoOperation operation) {
     long index = table.appliedIndex();
 
     assertThat(send(batch(1, 2, operation))).isEqualTo(Verdict.FENCED);
@@ -108,25 +111,36 @@ class ForgedBatchTest {
 
   @ParameterizedTest(name = "{index}")
   @MethodSource("thatEarlierVersionsLoggedAndThrewOn")
-  void theLogHoldsAMalformedBatch_noneOfItIsTakenAndTheShardGoesOn(Operation operation) {
-    Operation sound = write(GARBAGE.substring(1), GARBAGE);
-    Operation.Builder second = operation.toBuilder();
+  void theLogHoldsAMalformedBatch_noneOfItIsTakenAndTheShardGoesOn(ProtoOperation operation) {
+    ProtoOperation sound = write(GARBAGE.substring(1), GARBAGE);
+    ProtoOperation.Builder second = operation.toBuilder();
     if (second.hasCommit()) {
       second.getCommitBuilder().setSequence(2);
     }
 
-    applyLogged(batch(1, 2, sound, second.build()));
+    applyLogged(tree(1, 2, sound, second.build()));
 
     assertThat(((BatchResult) sent.getLast()).getVerdict()).isEqualTo(Verdict.FENCED);
     assertThat(send(batch(1, 2, sound))).isEqualTo(Verdict.APPLIED);
   }
 
   @Test
+  void aBatchHasUnreadableBytesOrTheOldForm_itIsRefusedAndNotLogged() {
+    long index = table.appliedIndex();
+
+    assertThat(send(batch(1, 2).toBuilder().setOperations(GARBAGE).build()))
+        .isEqualTo(Verdict.FENCED);
+    assertThat(send(Batches.asOldReleasesLogged(tree(1, 2, CLAIM)))).isEqualTo(Verdict.FENCED);
+
+    assertThat(table.appliedIndex()).isEqualTo(index);
+  }
+
+  @Test
   void aBatchClearsThousandsOfRangesOfOneObject_itIsRefused() {
-    Operation[] commits = new Operation[4];
+    ProtoOperation[] commits = new ProtoOperation[4];
     for (int i = 0; i < commits.length; i++) {
-      Operation.Builder operation = commit(Commit.newBuilder()).toBuilder();
-      Commit.Builder commit = operation.getCommitBuilder().setSequence(i + 1);
+      ProtoOperation.Builder operation = commit(ProtoCommit.newBuilder()).toBuilder();
+      ProtoCommit.Builder commit = operation.getCommitBuilder().setSequence(i + 1);
       for (int range = 0; range < 500; range++) {
         commit.addClearsBuilder().setTo(ByteString.copyFromUtf8(i + "/" + range));
       }
@@ -139,7 +153,7 @@ class ForgedBatchTest {
 
   @Test
   void theLogHoldsAnOperationOfALaterVersion_theReplicaStops() {
-    assertThatThrownBy(() -> applyLogged(batch(1, 2, OF_A_LATER_VERSION)))
+    assertThatThrownBy(() -> applyLogged(tree(1, 2, OF_A_LATER_VERSION)))
         .hasMessageContaining("later version");
   }
 
@@ -159,7 +173,7 @@ class ForgedBatchTest {
   @Test
   void aHostTakesEveryVacantShare_anotherCanStillStartAnObject_expectedToFail() {
     ByteString all = Shares.encode(ShareTables.all());
-    send(batch(1, 2, Operation.newBuilder().setTakeShares(all).build()));
+    send(batch(1, 2, ProtoOperation.newBuilder().setTakeShares(all).build()));
     askToOpen("honest", OpenTenancy.newBuilder().setLengthMillis(2500));
     applyProposed();
 
@@ -207,7 +221,8 @@ class ForgedBatchTest {
     return ((BatchResult) sent.getLast()).getVerdict();
   }
 
-  private void applyLogged(Batch batch) {
+  private void applyLogged(ProtoBatch old) {
+    Batch batch = Batches.asOldReleasesLogged(old);
     Command.Builder command = Command.newBuilder().setHost("host").setBatch(batch);
     proposed.add(ShardEntry.newBuilder().addCommands(command).build().toByteString());
     applyProposed();
@@ -220,17 +235,22 @@ class ForgedBatchTest {
     }
   }
 
-  private static Batch batch(long tenancy, long number, Operation... operations) {
-    Batch.Builder batch = Batch.newBuilder().setTenancy(tenancy).setNumber(number);
+  private static Batch batch(long tenancy, long number, ProtoOperation... operations) {
+    return Batches.flat(tree(tenancy, number, operations));
+  }
+
+  private static ProtoBatch tree(long tenancy, long number, ProtoOperation... operations) {
+    ProtoBatch.Builder batch = ProtoBatch.newBuilder().setTenancy(tenancy).setNumber(number);
     return batch.addAllOperations(List.of(operations)).build();
   }
 
-  private static Operation write(ByteString key, ByteString value) {
-    return commit(Commit.newBuilder().addWrites(Entry.newBuilder().setKey(key).setValue(value)));
+  private static ProtoOperation write(ByteString key, ByteString value) {
+    return commit(
+        ProtoCommit.newBuilder().addWrites(Entry.newBuilder().setKey(key).setValue(value)));
   }
 
-  private static Operation commit(Commit.Builder commit) {
-    return Operation.newBuilder()
+  private static ProtoOperation commit(ProtoCommit.Builder commit) {
+    return ProtoOperation.newBuilder()
         .setObject(OBJECT)
         .setCommit(commit.setEpoch(1).setSequence(1))
         .build();

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tenure.kv.MemoryTable;
+import io.tenure.legacy.ProtoBatch;
+import io.tenure.legacy.ProtoCommit;
+import io.tenure.legacy.ProtoOperation;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult.Verdict;
+import io.tenure.wire.Batches;
 import io.tenure.wire.Claim;
 import io.tenure.wire.ClaimResult;
-import io.tenure.wire.Commit;
 import io.tenure.wire.OpenTenancy;
-import io.tenure.wire.Operation;
+import io.tenure.wire.Operations;
 import io.tenure.wire.Release;
 import io.tenure.wire.Shares;
 import java.util.BitSet;
@@ -40,8 +43,8 @@ class HeirsTest {
     apply(rival, claim(HELD));
     apply(lost, take(), claim(NAMES.getFirst()), claim(ORPHAN), claim(RELEASED));
     Release release = Release.newBuilder().setEpoch(1).build();
-    apply(lost, Operation.newBuilder().setObject(RELEASED).setRelease(release).build());
-    apply(heir, Operation.newBuilder().setSucceedToShares(share()).build());
+    apply(lost, ProtoOperation.newBuilder().setObject(RELEASED).setRelease(release).build());
+    apply(heir, ProtoOperation.newBuilder().setSucceedToShares(share()).build());
     end(lost);
   }
 
@@ -91,7 +94,7 @@ class HeirsTest {
   void heirRestartsBeforeItsTenancyEnds_itsNewTenancyGoesBeforeTheRival() {
     long restarted = open("heir");
     for (long tenancy : List.of(rival, restarted)) {
-      apply(tenancy, Operation.newBuilder().setSucceedToShares(share()).build());
+      apply(tenancy, ProtoOperation.newBuilder().setSucceedToShares(share()).build());
     }
 
     end(heir);
@@ -125,7 +128,7 @@ class HeirsTest {
   void inAnOldEntryAHostWinsAnOrphan_itsShareCoversOnlyOrphans_andNobodyCanTakeIt() {
     apply(heir, giveUp());
     Claim.Builder claim = Claim.newBuilder().setWantsShare(true);
-    apply(rival, Operation.newBuilder().setObject(NAMES.getFirst()).setClaim(claim).build());
+    apply(rival, ProtoOperation.newBuilder().setObject(NAMES.getFirst()).setClaim(claim).build());
 
     apply(heir, take(), claim(ORPHAN), claim(RELEASED));
 
@@ -150,18 +153,20 @@ class HeirsTest {
         .toList();
   }
 
-  private Verdict apply(long tenancy, Operation... operations) {
-    Verdict verdict = ledger.apply(LoggedBatch.of(nextBatch(tenancy, operations).toByteString()));
+  private Verdict apply(long tenancy, ProtoOperation... operations) {
+    Batch batch = nextBatch(tenancy, operations);
+    Verdict verdict = ledger.apply(batch, Operations.of(batch));
     ledger.commit(table.appliedIndex() + 1);
     return verdict;
   }
 
-  private Batch nextBatch(long tenancy, Operation... operations) {
-    return Batch.newBuilder()
-        .setTenancy(tenancy)
-        .setNumber(ledger.tenancies.lastBatchOf(tenancy) + 1)
-        .addAllOperations(List.of(operations))
-        .build();
+  private Batch nextBatch(long tenancy, ProtoOperation... operations) {
+    return Batches.flat(
+        ProtoBatch.newBuilder()
+            .setTenancy(tenancy)
+            .setNumber(ledger.tenancies.lastBatchOf(tenancy) + 1)
+            .addAllOperations(List.of(operations))
+            .build());
   }
 
   private static ByteString share() {
@@ -170,25 +175,25 @@ class HeirsTest {
     return Shares.encode(share);
   }
 
-  private static Operation take() {
-    return Operation.newBuilder().setTakeShares(share()).build();
+  private static ProtoOperation take() {
+    return ProtoOperation.newBuilder().setTakeShares(share()).build();
   }
 
-  private static Operation giveUp() {
-    return Operation.newBuilder().setGiveUpShares(share()).build();
+  private static ProtoOperation giveUp() {
+    return ProtoOperation.newBuilder().setGiveUpShares(share()).build();
   }
 
-  private static Operation commit(String object, long epoch) {
-    Commit.Builder commit = Commit.newBuilder().setEpoch(epoch).setSequence(1);
-    return Operation.newBuilder().setObject(object).setCommit(commit).build();
+  private static ProtoOperation commit(String object, long epoch) {
+    ProtoCommit.Builder commit = ProtoCommit.newBuilder().setEpoch(epoch).setSequence(1);
+    return ProtoOperation.newBuilder().setObject(object).setCommit(commit).build();
   }
 
-  private static Operation claim(String object) {
+  private static ProtoOperation claim(String object) {
     return inherit(object, 0);
   }
 
-  private static Operation inherit(String object, long epoch) {
+  private static ProtoOperation inherit(String object, long epoch) {
     Claim claim = Claim.newBuilder().setInheritedEpoch(epoch).build();
-    return Operation.newBuilder().setObject(object).setClaim(claim).build();
+    return ProtoOperation.newBuilder().setObject(object).setClaim(claim).build();
   }
 }

@@ -3,9 +3,9 @@ package io.tenure.store.shard;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.legacy.ProtoCommit;
 import io.tenure.testkit.Keys;
 import io.tenure.wire.Command;
-import io.tenure.wire.Commit;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyClock;
@@ -72,7 +72,7 @@ class KeyClockLagTest {
         Question.newBuilder().setObject(OBJECT).setDescribe(Question.Plain.getDefaultInstance());
     long clockMillis = source.ask(describe).getDescription().getKeyClockMillis();
     Strikes.Builder strikes = Strikes.newBuilder().setCount(3).setLastMillis(clockMillis);
-    source.write(OBJECT, Commit.newBuilder().setStrikes(strikes));
+    source.write(OBJECT, ProtoCommit.newBuilder().setStrikes(strikes));
 
     var restored = restore().ask(describe).getDescription();
 
@@ -144,8 +144,8 @@ class KeyClockLagTest {
     source.write(OBJECT, keyed(key));
   }
 
-  private static Commit.Builder keyed(String key) {
-    return Commit.newBuilder()
+  private static ProtoCommit.Builder keyed(String key) {
+    return ProtoCommit.newBuilder()
         .setKey(
             KeyRecord.newBuilder().setKey(key).setStatus(Status.OK).setValue(copyFromUtf8(key)));
   }

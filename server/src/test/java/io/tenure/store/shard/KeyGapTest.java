@@ -8,12 +8,12 @@ import io.tenure.group.Machine;
 import io.tenure.group.Records;
 import io.tenure.host.idempotency.KeyCheck;
 import io.tenure.kv.MemoryTable;
+import io.tenure.legacy.ProtoCommit;
 import io.tenure.loop.ManualLoop;
 import io.tenure.testkit.Keys;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Command;
-import io.tenure.wire.Commit;
 import io.tenure.wire.EarlierHome;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;
@@ -97,8 +97,11 @@ class KeyGapTest {
         MovePiece.newBuilder().setMove(1).setNumber(1).setLease(lease.build().toByteString());
     Instant later = Instant.ofEpochMilli(keyMillis).plus(Duration.ofDays(1));
     for (String key : List.of("opaque", Keys.timed(later))) {
-      piece.addCommits(
-          Commit.newBuilder().setKey(KeyRecord.newBuilder().setKey(key)).build().toByteString());
+      piece.addOldCommits(
+          ProtoCommit.newBuilder()
+              .setKey(KeyRecord.newBuilder().setKey(key))
+              .build()
+              .toByteString());
     }
     log(MoveCommand.newBuilder().setPiece(piece));
     log(MoveCommand.newBuilder().setVerdict(MoveVerdict.newBuilder().setMove(1).setHasMoved(true)));

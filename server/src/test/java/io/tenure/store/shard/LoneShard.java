@@ -4,18 +4,20 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.group.Machine;
 import io.tenure.kv.MemoryTable;
+import io.tenure.legacy.ProtoBatch;
+import io.tenure.legacy.ProtoCommit;
+import io.tenure.legacy.ProtoOperation;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
+import io.tenure.wire.Batches;
 import io.tenure.wire.Claim;
 import io.tenure.wire.Command;
-import io.tenure.wire.Commit;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.Lease;
 import io.tenure.wire.OpenTenancy;
-import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
 import io.tenure.wire.ReadSnapshot;
 import io.tenure.wire.ShardEntry;
@@ -126,27 +128,27 @@ public final class LoneShard {
   }
 
   Lease claim(String object) {
-    Operation.Builder claim = Operation.newBuilder().setClaim(Claim.getDefaultInstance());
+    ProtoOperation.Builder claim = ProtoOperation.newBuilder().setClaim(Claim.getDefaultInstance());
     return send(claim.setObject(object)).getClaims(0).getLease();
   }
 
   /** Claims the object, and gives the commit its epoch and its sequence number. */
-  void write(String object, Commit.Builder commit) {
+  void write(String object, ProtoCommit.Builder commit) {
     Lease lease = claim(object);
     commit.setEpoch(lease.getEpoch()).setSequence(lease.getSequence() + 1);
-    send(Operation.newBuilder().setObject(object).setCommit(commit));
+    send(ProtoOperation.newBuilder().setObject(object).setCommit(commit));
   }
 
   /** The same for several commits in one batch. */
-  void writeAll(String object, List<Commit.Builder> commits) {
+  void writeAll(String object, List<ProtoCommit.Builder> commits) {
     Lease lease = claim(object);
     long sequence = lease.getSequence();
-    Batch.Builder batch = Batch.newBuilder().setTenancy(tenancy).setNumber(++batches);
-    for (Commit.Builder commit : commits) {
+    ProtoBatch.Builder batch = ProtoBatch.newBuilder().setTenancy(tenancy).setNumber(++batches);
+    for (ProtoCommit.Builder commit : commits) {
       commit.setEpoch(lease.getEpoch()).setSequence(++sequence);
       batch.addOperationsBuilder().setObject(object).setCommit(commit);
     }
-    exchange(batch.build(), BatchResult.class);
+    exchange(Batches.flat(batch.build()), BatchResult.class);
   }
 
   boolean tellsHostsToHoldMessages() {
@@ -159,9 +161,9 @@ public final class LoneShard {
     shard.leaderChanged("store", 3);
   }
 
-  BatchResult send(Operation.Builder operation) {
-    Batch.Builder batch = Batch.newBuilder().setTenancy(tenancy).setNumber(++batches);
-    return exchange(batch.addOperations(operation).build(), BatchResult.class);
+  BatchResult send(ProtoOperation.Builder operation) {
+    ProtoBatch.Builder batch = ProtoBatch.newBuilder().setTenancy(tenancy).setNumber(++batches);
+    return exchange(Batches.flat(batch.addOperations(operation).build()), BatchResult.class);
   }
 
   private <T> T exchange(Message message, Class<T> reply) {

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tenure.kv.MemoryTable;
+import io.tenure.legacy.ProtoCommit;
 import io.tenure.loop.ManualLoop;
-import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.KeyRecord;
@@ -193,7 +193,7 @@ class LongPastTest {
             .findFirst()
             .orElseThrow();
     KeyRecord.Builder record = KeyRecord.newBuilder().setKey(key).setStatus(Status.OK);
-    shard.write(OBJECT, Commit.newBuilder().setKey(record));
+    shard.write(OBJECT, ProtoCommit.newBuilder().setKey(record));
     table.readAsideOn(reads::add);
 
     shard.put(Question.newBuilder().setObject(OBJECT).setMinIndex(1).setFindKey(key));
@@ -204,7 +204,7 @@ class LongPastTest {
   }
 
   private void removeMostRows() {
-    Commit.Builder commit = Commit.newBuilder();
+    ProtoCommit.Builder commit = ProtoCommit.newBuilder();
     for (int row = 0; row < ROWS; row++) {
       Entry.Builder write = commit.addWritesBuilder().setKey(key(row));
       if (KEPT.contains(row)) {

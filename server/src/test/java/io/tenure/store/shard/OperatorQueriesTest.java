@@ -3,9 +3,9 @@ package io.tenure.store.shard;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.legacy.ProtoCommit;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Command;
-import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.ListNames;
 import io.tenure.wire.Load;
@@ -32,7 +32,7 @@ class OperatorQueriesTest {
     shard.openTenancy(0);
     Entry.Builder row =
         Entry.newBuilder().setKey(StateKeys.LAZY).setValue(copyFromUtf8("v".repeat(10_000)));
-    shard.write(OBJECT, Commit.newBuilder().addWrites(row));
+    shard.write(OBJECT, ProtoCommit.newBuilder().addWrites(row));
   }
 
   static Stream<Question.Builder> questions() {

@@ -12,14 +12,17 @@ import io.tenure.group.Log;
 import io.tenure.group.Machine;
 import io.tenure.group.Records;
 import io.tenure.kv.MemoryTable;
+import io.tenure.legacy.ProtoBatch;
+import io.tenure.legacy.ProtoCommit;
+import io.tenure.legacy.ProtoOperation;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
+import io.tenure.wire.Batches;
 import io.tenure.wire.Claim;
 import io.tenure.wire.Command;
-import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Events;
 import io.tenure.wire.FoundKey;
@@ -27,7 +30,6 @@ import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Load;
 import io.tenure.wire.OpenTenancy;
-import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
 import io.tenure.wire.ReadEvents;
 import io.tenure.wire.Roster;
@@ -376,7 +378,8 @@ class ShardTest {
   void whenAnEventsRowIsMissing_thePageEndsThere_andNoEventGetsAnothersNumber() {
     long owner = open();
     send(owner, 1, claim());
-    Commit.Builder commit = write(1, 1, "").addAllEvents(Collections.nCopies(5, ByteString.EMPTY));
+    ProtoCommit.Builder commit =
+        write(1, 1, "").addAllEvents(Collections.nCopies(5, ByteString.EMPTY));
     send(owner, 2, commit(commit));
     table.putIn(Rows.events(OBJECT), Rows.event(3), null);
     send(owner, 3, commit(write(1, 2, "")));
@@ -397,7 +400,8 @@ class ShardTest {
               .setKey(keys[i])
               .setFingerprint(1)
               .setRecordedMillis(loop.wallMillis());
-      Commit.Builder commit = write(lease.getEpoch(), lease.getSequence() + i + 1, "").setKey(key);
+      ProtoCommit.Builder commit =
+          write(lease.getEpoch(), lease.getSequence() + i + 1, "").setKey(key);
       assertThat(send(owner, i + 2, commit(commit)).getVerdict()).isEqualTo(APPLIED);
     }
   }
@@ -436,7 +440,7 @@ class ShardTest {
     return (Answer) exchange(question.setObject(OBJECT).build());
   }
 
-  private BatchResult send(long tenancy, long number, Operation... operations) {
+  private BatchResult send(long tenancy, long number, ProtoOperation... operations) {
     return (BatchResult) exchange(batch(tenancy, number, operations));
   }
 
@@ -458,28 +462,32 @@ class ShardTest {
     }
   }
 
-  private static Batch batch(long tenancy, long number, Operation... operations) {
-    return Batch.newBuilder()
-        .setTenancy(tenancy)
-        .setNumber(number)
-        .addAllOperations(List.of(operations))
+  private static Batch batch(long tenancy, long number, ProtoOperation... operations) {
+    return Batches.flat(
+        ProtoBatch.newBuilder()
+            .setTenancy(tenancy)
+            .setNumber(number)
+            .addAllOperations(List.of(operations))
+            .build());
+  }
+
+  private static ProtoOperation claim() {
+    return ProtoOperation.newBuilder()
+        .setObject(OBJECT)
+        .setClaim(Claim.getDefaultInstance())
         .build();
   }
 
-  private static Operation claim() {
-    return Operation.newBuilder().setObject(OBJECT).setClaim(Claim.getDefaultInstance()).build();
+  private static ProtoOperation commit(ProtoCommit.Builder commit) {
+    return ProtoOperation.newBuilder().setObject(OBJECT).setCommit(commit).build();
   }
 
-  private static Operation commit(Commit.Builder commit) {
-    return Operation.newBuilder().setObject(OBJECT).setCommit(commit).build();
-  }
-
-  private static Commit.Builder write(long epoch, long sequence, String value) {
+  private static ProtoCommit.Builder write(long epoch, long sequence, String value) {
     var entry =
         Entry.newBuilder()
             .setKey(ByteString.copyFromUtf8("\1cell"))
             .setValue(ByteString.copyFromUtf8(value));
-    return Commit.newBuilder().setEpoch(epoch).setSequence(sequence).addWrites(entry);
+    return ProtoCommit.newBuilder().setEpoch(epoch).setSequence(sequence).addWrites(entry);
   }
 
   private final class TestLog implements Log {

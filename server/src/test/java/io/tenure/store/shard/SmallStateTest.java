@@ -23,7 +23,7 @@ class SmallStateTest {
       next.compute(write.getKey(), (_, _) -> write.hasValue() ? write : null);
       int bytes = next.values().stream().mapToInt(Entry::getSerializedSize).sum();
 
-      ByteString edited = SmallState.after(page, LoggedWrite.of(write));
+      ByteString edited = SmallState.after(page, write);
 
       if (bytes > SmallState.MOST_BYTES) {
         assertThat(edited).isNull();

@@ -1,6 +1,8 @@
 package io.tenure.store.shard;
 
 import io.tenure.kv.MemoryTable;
+import io.tenure.legacy.OldCommits;
+import io.tenure.legacy.ProtoCommit;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Load;
@@ -15,8 +17,12 @@ public final class StoredObject {
   private final Lease.Builder lease = Lease.newBuilder();
 
   public void write(Commit commit) {
-    contents.write(OBJECT, LoggedCommit.of(commit.toByteString()), lease);
+    contents.write(OBJECT, commit, lease);
     table.commit(table.appliedIndex() + 1);
+  }
+
+  void write(ProtoCommit commit) {
+    write(OldCommits.upgraded(commit));
   }
 
   public Page load(Load load) {

@@ -2,7 +2,7 @@ package io.tenure.store.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.wire.Operation;
+import io.tenure.legacy.ProtoOperation;
 import io.tenure.wire.Question;
 import io.tenure.wire.Shares;
 import io.tenure.wire.TrialLease;
@@ -22,7 +22,7 @@ class UnusedNamesTest {
     var share = new BitSet();
     share.set(Shares.of(NAME));
     shard.openTenancy(0);
-    shard.send(Operation.newBuilder().setTakeShares(Shares.encode(share)));
+    shard.send(ProtoOperation.newBuilder().setTakeShares(Shares.encode(share)));
   }
 
   @Test

@@ -2,18 +2,22 @@ package io.tenure.store.shard;
 
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
+import io.tenure.group.Records;
 import io.tenure.kv.Folders;
 import io.tenure.kv.Rocks;
 import io.tenure.kv.RocksTable;
+import io.tenure.legacy.ProtoBatch;
+import io.tenure.legacy.ProtoCommit;
+import io.tenure.legacy.ProtoOperation;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult.Verdict;
+import io.tenure.wire.Batches;
 import io.tenure.wire.Claim;
-import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.OpenTenancy;
-import io.tenure.wire.Operation;
+import io.tenure.wire.Operations;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -78,7 +82,7 @@ final class WriteCosts {
 
   private void run(int seconds) throws IOException, InterruptedException {
     for (int first = 0; first < OBJECTS; first += WRITES_PER_ENTRY) {
-      Batch.Builder claims = Batch.newBuilder();
+      ProtoBatch.Builder claims = ProtoBatch.newBuilder();
       for (int object = first; object < first + WRITES_PER_ENTRY; object++) {
         claims.addOperations(operationOn(object).setClaim(Claim.getDefaultInstance()));
       }
@@ -104,7 +108,7 @@ final class WriteCosts {
             .build());
     for (int written = 0; written < WRITES_PER_SECOND; written += WRITES_PER_ENTRY) {
       nowMillis += 1000 * WRITES_PER_ENTRY / WRITES_PER_SECOND;
-      Batch.Builder batch = Batch.newBuilder();
+      ProtoBatch.Builder batch = ProtoBatch.newBuilder();
       for (int i = 0; i < WRITES_PER_ENTRY; i++) {
         int object = popularObject();
         batch.addOperations(operationOn(object).setCommit(commitTo(object)));
@@ -121,9 +125,9 @@ final class WriteCosts {
         (long) Math.pow(before + random.nextDouble() * area, 10) - 33, 0, OBJECTS - 1);
   }
 
-  private static Operation.Builder operationOn(int object) {
+  private static ProtoOperation.Builder operationOn(int object) {
     String type = isCounter(object) ? "counter" : isChat(object) ? "chat" : "board";
-    return Operation.newBuilder().setObject(type + "/bench-k3f9s0a1x-" + object);
+    return ProtoOperation.newBuilder().setObject(type + "/bench-k3f9s0a1x-" + object);
   }
 
   private static boolean isCounter(int object) {
@@ -134,11 +138,11 @@ final class WriteCosts {
     return object % 10 >= 7;
   }
 
-  private Commit.Builder commitTo(int object) {
+  private ProtoCommit.Builder commitTo(int object) {
     int number = ++writesTo[object];
     boolean isSkewed = random.nextDouble() < skewedShare;
     long skewMillis = isSkewed ? random.nextLong(-windowMillis / 2, windowMillis / 2) : 0;
-    Commit.Builder commit = Commit.newBuilder().setEpoch(1).setSequence(number);
+    ProtoCommit.Builder commit = ProtoCommit.newBuilder().setEpoch(1).setSequence(number);
     commit.setKey(
         KeyRecord.newBuilder()
             .setKey(keyAt(nowMillis + skewMillis - random.nextInt(50)))
@@ -169,12 +173,14 @@ final class WriteCosts {
     return new UUID(high, (random.nextLong() >>> 2) | Long.MIN_VALUE).toString();
   }
 
-  private void apply(Batch.Builder operations) throws IOException, InterruptedException {
-    ByteString logged = operations.setTenancy(tenancy).setNumber(++entries).build().toByteString();
+  private void apply(ProtoBatch.Builder operations) throws IOException, InterruptedException {
+    ByteString logged =
+        Batches.flat(operations.setTenancy(tenancy).setNumber(++entries).build()).toByteString();
     applyNanos -= THREADS.getCurrentThreadCpuTime();
     applyGarbageBytes -= THREADS.getCurrentThreadAllocatedBytes();
 
-    if (ledger.apply(LoggedBatch.of(logged)) != Verdict.APPLIED) {
+    Batch batch = Records.parseSharing(Batch.parser(), logged);
+    if (ledger.apply(batch, Operations.of(batch)) != Verdict.APPLIED) {
       throw new IllegalStateException("batch " + entries + " was refused");
     }
     ledger.commit(entries);

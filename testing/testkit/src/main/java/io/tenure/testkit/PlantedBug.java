@@ -19,7 +19,7 @@ public enum PlantedBug {
       "if (tenancy == null) {\n      return Verdict.TENANCY_ENDED;",
       """
       if (tenancy == null) {
-        for (var late : logged.steps()) {
+        for (var late : steps) {
           if (late.commit() != null) write(late.object(), late.commit());
         }
         return Verdict.TENANCY_ENDED;""",

@@ -1,4 +1,4 @@
-package io.tenure.net;
+package io.tenure.wire;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
@@ -12,7 +12,7 @@ import java.nio.ByteBuffer;
  * Counts the fields of an encoded message before it is decoded. Two bytes on the wire can become an
  * object of fifty, so a frame's size in bytes does not bound the heap that decoding it takes.
  */
-final class FieldCount {
+public final class FieldCount {
   /** The largest commit has half a million writes, of three fields each. */
   private static final int MOST_FIELDS = 1 << 21;
 
@@ -25,10 +25,26 @@ final class FieldCount {
   private FieldCount() {}
 
   /** Throws if there are too many, or if the bytes are malformed. */
-  static void check(ByteBuffer body, Descriptor type) throws IOException {
-    if (body.remaining() > ALWAYS_FEW_BYTES) {
-      count(CodedInputStream.newInstance(body.duplicate()), type, 0);
+  public static void check(ByteBuffer body, Descriptor type) throws IOException {
+    if (!areAlwaysFew(body.remaining())) {
+      count(body, type, 0);
     }
+  }
+
+  static boolean areAlwaysFew(int encodedBytes) {
+    return encodedBytes <= ALWAYS_FEW_BYTES;
+  }
+
+  /** Adds the message's fields to an earlier count, and throws if they are too many together. */
+  static long count(ByteBuffer body, Descriptor type, long before) throws IOException {
+    return count(CodedInputStream.newInstance(body.duplicate()), type, before);
+  }
+
+  static long checked(long count) throws InvalidProtocolBufferException {
+    if (count > MOST_FIELDS) {
+      throw new InvalidProtocolBufferException("it has too many fields");
+    }
+    return count;
   }
 
   /** No message of the protocol contains its own type, so the recursion is shallow. */
@@ -53,9 +69,7 @@ final class FieldCount {
         boolean isKnown = field != null && wireType == field.getLiteType().getWireType();
         count += isKnown ? 1 : WEIGHT_OF_AN_UNKNOWN_FIELD;
       }
-      if (count > MOST_FIELDS) {
-        throw new InvalidProtocolBufferException("it has too many fields");
-      }
+      checked(count);
     }
     return count;
   }
