@@ -269,6 +269,7 @@ public final class JsonMapping {
             .addModule(
                 new SimpleModule("user classes").setDeserializerModifier(new UserClassReaders()))
             .addModule(SealedTypes.module())
+            .addModule(new SimpleModule("unread rows").setSerializerModifier(new UnreadWriters()))
             .addModule(
                 new SimpleModule("exact texts")
                     .setSerializerModifier(new ExactWriters())

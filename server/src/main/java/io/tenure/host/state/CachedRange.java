@@ -1,5 +1,6 @@
 package io.tenure.host.state;
 
+import io.tenure.runtime.Rows;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.flow.HeapSizes;
@@ -115,10 +116,14 @@ public final class CachedRange {
     return low;
   }
 
-  Map.Entry<ByteString, ByteString> entry(int index) {
+  void addTo(Rows found, int index) {
     int start = startOf(index);
-    return Map.entry(
-        UnsafeByteOperations.unsafeWrap(rows, start + KEY_START, keyLength(start)), valueAt(start));
+    int keyEnd = keyEnd(start);
+    if (largeValue == null) {
+      found.add(rows, start + KEY_START, keyEnd, keyEnd + valueLength(start));
+    } else {
+      found.add(UnsafeByteOperations.unsafeWrap(keyOf(index)), largeValue);
+    }
   }
 
   /** Returns false if the range has to be {@linkplain #splitFor split} first. */

@@ -1,5 +1,6 @@
 package io.tenure.host.state;
 
+import io.tenure.runtime.Rows;
 import static java.util.Arrays.compareUnsigned;
 
 import com.google.protobuf.ByteString;
@@ -105,7 +106,7 @@ public final class StateCache {
    * which its knowledge ended before that, or null.
    */
   public byte[] readUp(
-      byte[] from, byte[] to, long limit, List<Map.Entry<ByteString, ByteString>> found) {
+      byte[] from, byte[] to, long limit, Rows found) {
     for (byte[] key = from; compareUnsigned(key, to) < 0 && found.size() < limit; ) {
       CachedRange stretch = stretchAt(key);
       if (stretch == null) {
@@ -114,7 +115,7 @@ public final class StateCache {
       touchIfMany(stretch, limit - found.size());
       int end = stretch.countBelow(to);
       for (int i = stretch.countBelow(key); i < end && found.size() < limit; i++) {
-        found.add(stretch.entry(i));
+        stretch.addTo(found, i);
       }
       key = stretch.to;
     }
@@ -123,7 +124,7 @@ public final class StateCache {
 
   /** The same, highest first. */
   public byte[] readDown(
-      byte[] from, byte[] to, long limit, List<Map.Entry<ByteString, ByteString>> found) {
+      byte[] from, byte[] to, long limit, Rows found) {
     for (byte[] key = to; compareUnsigned(key, from) > 0 && found.size() < limit; ) {
       CachedRange stretch = stretchJustBelow(key);
       if (stretch == null) {
@@ -132,7 +133,7 @@ public final class StateCache {
       touchIfMany(stretch, limit - found.size());
       int start = stretch.countBelow(from);
       for (int i = stretch.countBelow(key) - 1; i >= start && found.size() < limit; i--) {
-        found.add(stretch.entry(i));
+        stretch.addTo(found, i);
       }
       key = stretch.from;
     }

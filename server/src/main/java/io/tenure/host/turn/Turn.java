@@ -1,5 +1,6 @@
 package io.tenure.host.turn;
 
+import io.tenure.runtime.Rows;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
@@ -208,7 +209,7 @@ public final class Turn implements TurnState {
       ByteString from, ByteString to, Supplier<Vicinity> vicinity) {
     byte[] lower = from.toByteArray();
     byte[] upper = to.toByteArray();
-    List<Map.Entry<ByteString, ByteString>> found = new ArrayList<>(LEAST_TO_LOAD);
+    var found = new Rows(LEAST_TO_LOAD);
 
     boolean hasLoaded = false;
     while (readKnown(lower, upper, Integer.MAX_VALUE, /* downwards= */ false, found) != null) {
@@ -233,16 +234,17 @@ public final class Turn implements TurnState {
     if (limit <= 0 || Arrays.compareUnsigned(lower, upper) >= 0) {
       return List.of();
     }
-    List<Map.Entry<ByteString, ByteString>> found = new ArrayList<>(Math.min(limit, LEAST_TO_LOAD));
+    var found = new Rows(Math.min(limit, LEAST_TO_LOAD));
     long heldBytes = 0;
     while (true) {
       int before = found.size();
       byte[] gap = readKnown(lower, upper, limit, downwards, found);
       if (found.size() >= limit || gap == null) {
-        return found.size() > limit ? found.subList(0, limit) : found;
+        found.keepFirst(limit);
+        return found;
       }
-      for (var entry : found.subList(before, found.size())) {
-        heldBytes += entry.getKey().size() + entry.getValue().size() + ENTRY_OVERHEAD_BYTES;
+      for (int row = before; row < found.size(); row++) {
+        heldBytes += found.bytesOf(row) + ENTRY_OVERHEAD_BYTES;
       }
       requireRoomFor(heldBytes);
       lower = downwards ? lower : gap;
@@ -260,7 +262,7 @@ public final class Turn implements TurnState {
       byte[] upper,
       int limit,
       boolean downwards,
-      List<Map.Entry<ByteString, ByteString>> found) {
+      Rows found) {
     if (writes.isEmpty()) {
       return downwards
           ? cache.readDown(lower, upper, limit, found)
@@ -281,9 +283,8 @@ public final class Turn implements TurnState {
               : writes.subMap(lower, true, gap, false);
     }
     if (!written.isEmpty()) {
-      var stored = found.subList(before, found.size());
-      var merged = overlay(stored, written.values(), downwards);
-      stored.clear();
+      var merged = overlay(found.subList(before, found.size()), written.values(), downwards);
+      found.keepFirst(before);
       found.addAll(merged);
     }
     return gap;

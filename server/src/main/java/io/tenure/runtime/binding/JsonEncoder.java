@@ -1,5 +1,6 @@
 package io.tenure.runtime.binding;
 
+import io.tenure.api.spi.Unread;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.api.Json;
@@ -79,7 +80,11 @@ public final class JsonEncoder {
   }
 
   public ByteString encode(Object value) {
-    return isInput ? encodeForAnObject(value) : encode(value, writer);
+    if (isInput) {
+      return encodeForAnObject(value);
+    }
+    // The writer of a declared List or Map would look at each of its rows.
+    return encode(value, value instanceof Unread rows && !rows.isDecoded() ? EVENTS.writer : writer);
   }
 
   /** The same JSON with {@link GetterMarks}, for a reader that makes Java values of it. */

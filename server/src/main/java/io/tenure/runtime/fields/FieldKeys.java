@@ -1,5 +1,6 @@
 package io.tenure.runtime.fields;
 
+import io.tenure.runtime.Rows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -81,10 +82,19 @@ final class FieldKeys {
 
   static String mapKey(ByteString prefix, ByteString entry) {
     var span = new ByteSpan(entry);
-    int start = span.start() + prefix.size();
-    var key = new String(span.array(), start, span.end() - start, UTF_8);
+    return textOf(span.array(), span.start() + prefix.size(), span.end());
+  }
+
+  static String mapKey(ByteString prefix, Rows rows, int row) {
+    return textOf(rows.keyArray(row), rows.keyStart(row) + prefix.size(), rows.keyEnd(row));
+  }
+
+  private static String textOf(byte[] array, int start, int end) {
+    var text = new String(array, start, end - start, UTF_8);
     // Java's decoder puts this character in the place of a lone surrogate.
-    return key.indexOf('\ufffd') < 0 ? key : decodeWithSurrogates(entry.substring(prefix.size()));
+    return text.indexOf('\ufffd') < 0
+        ? text
+        : decodeWithSurrogates(UnsafeByteOperations.unsafeWrap(array, start, end - start));
   }
 
   /** The index takes no more bytes than it needs. Its width comes first, to keep the order. */

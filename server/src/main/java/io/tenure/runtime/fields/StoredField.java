@@ -1,5 +1,7 @@
 package io.tenure.runtime.fields;
 
+import io.tenure.runtime.values.PlainRows;
+import io.tenure.runtime.Rows;
 import com.google.protobuf.ByteString;
 import io.tenure.api.TypeOf;
 import io.tenure.api.Versioned;
@@ -137,10 +139,21 @@ abstract class StoredField<T, F> implements Versioned<T, F> {
     return new Place(Place.Language.JAVA, typeName, kind, name(), codec.version(), codec.shapes());
   }
 
-  @SuppressWarnings("unchecked") // The codec is that of T.
+  /** Null if the rows have to be decoded at once, or there are none. */
+  final UnreadRows<T> unread(Rows rows) {
+    PlainRows plain = rows.isEmpty() ? null : codec.current().plainRows(codec.version());
+    return plain == null ? null : new UnreadRows<>(this, codec, plain, rows);
+  }
+
   final T decode(ByteString stored, Consumer<String> onDropped) {
+    return decode(codec, stored, onDropped);
+  }
+
+  /** A constructor may read rows first, and add a migration afterwards. */
+  @SuppressWarnings("unchecked") // The codec is that of T.
+  final T decode(FieldCodec codecAtRead, ByteString stored, Consumer<String> onDropped) {
     try {
-      return (T) codec.decode(stored, onDropped);
+      return (T) codecAtRead.decode(stored, onDropped);
     } catch (UnfitValue e) {
       throw object.state().remember(Violation.jarMismatch(describeUnreadable(e), e.getCause()));
     }

@@ -1,5 +1,6 @@
 package io.tenure.runtime.fields;
 
+import io.tenure.runtime.Rows;
 import com.google.protobuf.ByteString;
 import io.tenure.api.DurableLog;
 import io.tenure.runtime.UserObject;
@@ -11,8 +12,6 @@ import java.util.Objects;
 final class StoredLog<E> extends StoredField<E, DurableLog<E>> implements DurableLog<E> {
   /** A new version of the class may keep far fewer entries; their removal is spread out. */
   private static final int MAX_DROPS_PER_APPEND = 16;
-
-  private static final int LARGEST_FIRST_CAPACITY = 1 << 10;
 
   /** The entries [start, end) are stored. */
   private record Extent(long start, long end) {
@@ -71,12 +70,18 @@ final class StoredLog<E> extends StoredField<E, DurableLog<E>> implements Durabl
     Extent extent = extent();
     long start = Math.max(from, firstKept(extent));
     long end = Math.min(to, extent.end());
-    int count = start < end ? Math.toIntExact(end - start) : 0;
-    List<E> entries = new ArrayList<>(Math.min(count, LARGEST_FIRST_CAPACITY));
-    if (count > 0) {
-      for (var entry : state().range(key(start), key(end), count, /* downwards= */ false)) {
-        entries.add(decode(entry.getValue()));
-      }
+    if (start >= end) {
+      return new ArrayList<>();
+    }
+    int count = Math.toIntExact(end - start);
+    Rows rows = Rows.of(state().range(key(start), key(end), count, /* downwards= */ false));
+    UnreadRows<E> unread = unread(rows);
+    if (unread != null) {
+      return new UnreadList<>(unread);
+    }
+    List<E> entries = new ArrayList<>(rows.size());
+    for (int row = 0; row < rows.size(); row++) {
+      entries.add(decode(rows.value(row)));
     }
     return entries;
   }

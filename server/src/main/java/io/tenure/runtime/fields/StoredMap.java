@@ -1,5 +1,6 @@
 package io.tenure.runtime.fields;
 
+import io.tenure.runtime.Rows;
 import com.google.protobuf.ByteString;
 import io.tenure.api.DurableMap;
 import io.tenure.api.Range;
@@ -48,13 +49,25 @@ class StoredMap<V> extends StoredField<V, DurableMap<V>> implements DurableMap<V
 
   @Override
   public SequencedMap<String, V> getAll(Collection<String> keys) {
-    List<String> distinct = List.copyOf(new LinkedHashSet<>(keys));
-    List<ByteString> stored = state().getAll(distinct.stream().map(this::storedKey).toList());
-    LinkedHashMap<String, V> entries = LinkedHashMap.newLinkedHashMap(distinct.size());
+    List<ByteString> distinct = new LinkedHashSet<>(keys).stream().map(this::storedKey).toList();
+    List<ByteString> stored = state().getAll(distinct);
+    var found = new Rows(distinct.size());
     for (int i = 0; i < distinct.size(); i++) {
       if (stored.get(i) != null) {
-        entries.put(distinct.get(i), decode(stored.get(i)));
+        found.add(distinct.get(i), stored.get(i));
       }
+    }
+    return entriesOf(found);
+  }
+
+  SequencedMap<String, V> entriesOf(Rows rows) {
+    UnreadRows<V> unread = unread(rows);
+    if (unread != null) {
+      return new UnreadMap<>(prefix, unread);
+    }
+    LinkedHashMap<String, V> entries = LinkedHashMap.newLinkedHashMap(rows.size());
+    for (int row = 0; row < rows.size(); row++) {
+      entries.put(FieldKeys.mapKey(prefix, rows, row), decode(rows.value(row)));
     }
     return entries;
   }

@@ -1,5 +1,6 @@
 package io.tenure.runtime.fields;
 
+import io.tenure.runtime.Rows;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Range;
 import java.util.Comparator;
@@ -36,12 +37,12 @@ record StoredRange<V>(StoredMap<V> map, ByteString lower, ByteString upper) impl
 
   @Override
   public SequencedMap<String, V> first(int limit) {
-    return decode(read(limit, /* downwards= */ false));
+    return map.entriesOf(read(limit, /* downwards= */ false));
   }
 
   @Override
   public SequencedMap<String, V> last(int limit) {
-    return decode(read(limit, /* downwards= */ true).reversed());
+    return map.entriesOf(read(limit, /* downwards= */ true).reversed());
   }
 
   private Range<V> within(ByteString from, ByteString to) {
@@ -51,20 +52,12 @@ record StoredRange<V>(StoredMap<V> map, ByteString lower, ByteString upper) impl
         ORDER.compare(to, upper) < 0 ? to : upper);
   }
 
-  private List<Map.Entry<ByteString, ByteString>> read(int limit, boolean downwards) {
+  private Rows read(int limit, boolean downwards) {
     if (limit < 0) {
       throw new IllegalArgumentException("limit is negative: " + limit);
     }
     return limit == 0 || ORDER.compare(lower, upper) >= 0
-        ? List.of()
-        : map.state().range(lower, upper, limit, downwards);
-  }
-
-  private SequencedMap<String, V> decode(List<Map.Entry<ByteString, ByteString>> stored) {
-    LinkedHashMap<String, V> entries = LinkedHashMap.newLinkedHashMap(stored.size());
-    for (var entry : stored) {
-      entries.put(FieldKeys.mapKey(map.prefix, entry.getKey()), map.decode(entry.getValue()));
-    }
-    return entries;
+        ? new Rows(0)
+        : Rows.of(map.state().range(lower, upper, limit, downwards));
   }
 }

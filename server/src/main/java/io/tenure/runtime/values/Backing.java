@@ -1,5 +1,6 @@
 package io.tenure.runtime.values;
 
+import io.tenure.api.spi.Unread;
 import static io.tenure.runtime.values.UnfitValue.nameOf;
 
 import io.tenure.api.spi.KotlinClasses;
@@ -46,7 +47,7 @@ final class Backing {
     for (Field field : FIELDS.get(view.getClass())) {
       Object source = read(view, field);
       if (source != null) {
-        sources.add(source);
+        sources.add(Unread.decoded(source));
       }
     }
     return sources;

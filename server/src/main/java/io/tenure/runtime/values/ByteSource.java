@@ -6,23 +6,40 @@ import java.util.Arrays;
 
 /** Reads what a {@link ByteSink} wrote. Storage has checksums, so the bytes are trusted. */
 final class ByteSource {
-  private final byte[] bytes;
+  private byte[] bytes;
 
   /** The value lies between these, and its offsets count from the first. */
-  private final int base;
+  private int base;
 
-  private final int limit;
+  private int limit;
   private int position;
+
+  /** It has nothing to read until it is {@linkplain #moveTo moved}. */
+  ByteSource() {}
 
   ByteSource(byte[] bytes) {
     this(bytes, 0, bytes.length);
   }
 
   ByteSource(byte[] bytes, int start, int end) {
-    this.bytes = bytes;
-    this.base = start;
-    this.limit = end;
-    this.position = start;
+    moveTo(bytes, start, end);
+  }
+
+  /** Begins to read another value. */
+  void moveTo(byte[] array, int start, int end) {
+    bytes = array;
+    base = start;
+    limit = end;
+    position = start;
+  }
+
+  byte[] array() {
+    return bytes;
+  }
+
+  /** Where the next byte is in the {@link #array}. */
+  int index() {
+    return position;
   }
 
   int position() {
@@ -42,10 +59,14 @@ final class ByteSource {
     return position > limit;
   }
 
-  /** Moves past a length and that many bytes. */
-  void skipBytes() {
+  /** Moves past a length and that many bytes, and returns the {@link #index} of the first. */
+  int skipBytes() {
     int length = readCount();
-    position += length;
+    if (length < 0) {
+      throw new UnfitValue("the stored value is damaged");
+    }
+    position = Math.addExact(position, length);
+    return position - length;
   }
 
   /** The next byte, which stays unread. */

@@ -1,5 +1,6 @@
 package io.tenure.runtime.values;
 
+import io.tenure.api.spi.Unread;
 import static io.tenure.runtime.values.UnfitValue.nameOf;
 
 import io.tenure.api.Cell;
@@ -89,6 +90,9 @@ sealed interface ClassLayout
     } else if (Enum.class.isAssignableFrom(type)) {
       // A constant with a body has a class of its own.
       return new Constants(type.isEnum() ? type : type.getSuperclass());
+    } else if (Unread.class.isAssignableFrom(type)) {
+      Container container = Map.class.isAssignableFrom(type) ? Container.MAP : Container.LIST;
+      return new Contained(container, null, /* hasIdentity= */ true, /* mayBeView= */ true);
     } else if (KotlinClasses.isStandardCollection(type)) {
       return inspectKotlinCollection(type);
     } else if (type.isHidden() || type.isAnonymousClass()) {

@@ -66,6 +66,11 @@ final class SentContents {
 
   private SentContents() {}
 
+  /** Whether the class, one of its members or a supertype has one of Jackson's annotations. */
+  static boolean isAnnotated(Class<?> type) {
+    return IS_ANNOTATED.get(type);
+  }
+
   /** Neither may contain itself. */
   static boolean differ(Object value, Object copy, DeclaredType declared) {
     var contents = new SentContents();

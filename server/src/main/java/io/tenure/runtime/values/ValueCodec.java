@@ -31,6 +31,8 @@ public final class ValueCodec {
   private final DeclaredType type;
   private final boolean isJson;
   private volatile OptionalLong fingerprint;
+  private volatile PlainForm plainForm;
+  private volatile boolean isPlainFormKnown;
 
   public ValueCodec(DeclaredTypes types, Type type) {
     this(types.of(type));
@@ -122,6 +124,15 @@ public final class ValueCodec {
    */
   public OptionalLong fingerprint() {
     return fingerprint;
+  }
+
+  /** Null unless the type is {@linkplain PlainForms plain}. This may run the user's code. */
+  public PlainRows plainRows(int version) {
+    if (!isPlainFormKnown) {
+      plainForm = PlainForms.of(type);
+      isPlainFormKnown = true;
+    }
+    return plainForm == null ? null : new PlainRows(type, plainForm, version);
   }
 
   /** See {@link TypeShapes}. */

@@ -5,7 +5,11 @@ final class ValueSkipper {
   private ValueSkipper() {}
 
   static void skip(ByteSource in) {
-    int tag = in.readByte() & ~Tag.REFERENCED;
+    skipTagged(in.readByte() & ~Tag.REFERENCED, in);
+  }
+
+  /** For a value whose tag has been read. */
+  static void skipTagged(int tag, ByteSource in) {
     switch (tag) {
       case Tag.NULL -> {}
       case Tag.STRING, Tag.BYTES, Tag.ENUM -> in.skipBytes();

@@ -1,5 +1,6 @@
 package io.tenure.runtime.values;
 
+import io.tenure.api.spi.Unread;
 import static io.tenure.runtime.values.UnfitValue.nameOf;
 
 import java.util.Collections;
@@ -58,13 +59,13 @@ record Wrapped(Object collection, boolean isReadOnly) {
    */
   static Wrapped of(Object value) {
     boolean isReadOnly = false;
-    Object inner = value;
+    Object inner = Unread.decoded(value);
     for (Kind kind = kindOf(inner); kind != Kind.NONE; kind = kindOf(inner)) {
       isReadOnly |= kind == Kind.READ_ONLY;
       inner =
           kind == Kind.SET_FROM_MAP
               ? keysOf((Map<?, ?>) SerialFields.get(inner, "m"))
-              : SerialFields.get(inner, inner instanceof Map ? "m" : "c");
+              : Unread.decoded(SerialFields.get(inner, inner instanceof Map ? "m" : "c"));
     }
     Class<?> owner = inner.getClass().getNestHost();
     if (inner instanceof Set && (owner == IdentityHashMap.class || owner == WeakHashMap.class)) {

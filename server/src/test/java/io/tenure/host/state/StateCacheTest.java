@@ -1,5 +1,6 @@
 package io.tenure.host.state;
 
+import io.tenure.runtime.Rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -55,8 +56,8 @@ class StateCacheTest {
     }
     assertThat(readAndExpected).isNotEmpty().allMatch(it -> it.getKey().equals(it.getValue()));
     for (Modelled one : all) {
-      List<Map.Entry<ByteString, ByteString>> up = new ArrayList<>();
-      List<Map.Entry<ByteString, ByteString>> down = new ArrayList<>();
+      var up = new Rows(0);
+      var down = new Rows(0);
       assertThat(one.cache.readUp(new byte[0], StateKeys.END.toByteArray(), Long.MAX_VALUE, up))
           .isNull();
       assertThat(one.cache.readDown(new byte[0], StateKeys.END.toByteArray(), Long.MAX_VALUE, down))

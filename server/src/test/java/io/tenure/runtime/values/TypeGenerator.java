@@ -95,6 +95,9 @@ public final class TypeGenerator {
   /** Matches the leaves that cannot be a key in JSON, which half a surrogate pair cannot. */
   private static final String NO_KEYS = "String|Character|Json|.*\\[]|.*ZoneId";
 
+  private static final String NOT_PLAIN =
+      "Date|.*(Period|YearMonth|OffsetTime|ZonedDateTime|ZoneId)|(int|double|char)\\[]";
+
   private final Random types;
   private final Random values;
   private final boolean forJson;
@@ -103,6 +106,7 @@ public final class TypeGenerator {
   private int chancesToSkip;
   private int classes;
   private boolean hasRareKinds;
+  private boolean hasMostlyPlainKinds;
 
   /**
    * @param forJson whether to leave out what JSON alone cannot describe: an open type that holds a
@@ -122,6 +126,12 @@ public final class TypeGenerator {
     return this;
   }
 
+  /** Makes few plain classes and few keys that are not strings, so that most types are plain. */
+  public TypeGenerator withMostlyPlainKinds() {
+    hasMostlyPlainKinds = true;
+    return this;
+  }
+
   /** A record, with members nested up to this deep. */
   public Generated root(int depth) {
     return record(depth, "");
@@ -133,6 +143,9 @@ public final class TypeGenerator {
   }
 
   private Generated any(int depth) {
+    if (hasMostlyPlainKinds && types.nextInt(20) > 0) {
+      return plain(depth);
+    }
     if (hasRareKinds && depth > 0 && types.nextBoolean()) {
       return switch (types.nextInt(forJson ? 3 : 4)) {
         case 0 -> wrappedList(any(depth - 1));
@@ -168,6 +181,25 @@ public final class TypeGenerator {
           new Generated(
               "Set<String>", () -> "new TreeSet<>(List.of(\"b\", \"a\", \"C\")).descendingSet()");
     };
+  }
+
+  private Generated plain(int depth) {
+    return switch (depth == 0 ? 0 : types.nextInt(10)) {
+      case 0, 1, 2 -> plainLeaf();
+      case 3 -> record(depth - 1, "");
+      case 4 -> enumType();
+      case 5 -> sealed(depth - 1);
+      case 6 -> wrap(any(depth - 1), "List<%s>", this::several);
+      case 7 -> map(JSON_KEYS.getFirst(), any(depth - 1));
+      case 8 ->
+          wrap(any(depth - 1), "Optional<%s>", type -> "Optional.ofNullable(" + orNull(type) + ")");
+      default -> generic(any(depth - 1));
+    };
+  }
+
+  private Generated plainLeaf() {
+    List<String[]> plain = LEAVES.stream().filter(leaf -> !leaf[0].matches(NOT_PLAIN)).toList();
+    return leaf(LEAVES.indexOf(plain.get(types.nextInt(plain.size()))));
   }
 
   private interface Wrapper {

@@ -1,0 +1,111 @@
+package io.tenure.runtime.values;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.UnsafeByteOperations;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.io.SerializedString;
+import tools.jackson.databind.SerializationContext;
+
+/** Hands the parts of stored rows to a generator of UTF-8, without making strings of them. */
+public final class RowWriter {
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+  private static final long ONES = 0x0101010101010101L;
+  private static final long HIGH_BITS = 0x80 * ONES;
+
+  final JsonGenerator out;
+  final SerializationContext context;
+  final ByteSource in = new ByteSource();
+
+  /** Both are null until they are needed. */
+  private ValueReader reader;
+
+  private RawText raw;
+
+  public RowWriter(JsonGenerator out, SerializationContext context) {
+    this.out = out;
+    this.context = context;
+  }
+
+  /** For a row that has been decoded. */
+  public void writeDecoded(Object value) {
+    if (value == null) {
+      out.writeNull();
+    } else {
+      context.findContentValueSerializer(value.getClass(), null).serialize(value, out, context);
+    }
+  }
+
+  /** It may be used only for values that refer to no other, and have no members. */
+  ValueReader reader() {
+    reader = reader != null ? reader : new ValueReader(in);
+    return reader;
+  }
+
+  void writeString(byte[] text, int start, int end) {
+    if (isAsciiWithoutEscapes(text, start, end)) {
+      out.writeRawUTF8String(text, start, end - start);
+    } else if (isUtf8(text, start, end)) {
+      out.writeUTF8String(text, start, end - start);
+    } else {
+      out.writeString(new String(text, start, end - start, UTF_8));
+    }
+  }
+
+  void writeJson(byte[] text, int start, int end) {
+    if (isAscii(text, start, end) || isUtf8(text, start, end)) {
+      raw = raw != null ? raw : new RawText();
+      out.writeRawValue(raw.of(text, start, end));
+    } else {
+      out.writeRawValue(new String(text, start, end - start, UTF_8));
+    }
+  }
+
+  private static boolean isUtf8(byte[] text, int start, int end) {
+    return UnsafeByteOperations.unsafeWrap(text, start, end - start).isValidUtf8();
+  }
+
+  private static boolean isAscii(byte[] text, int start, int end) {
+    long all = 0;
+    int at = start;
+    for (; at <= end - Long.BYTES; at += Long.BYTES) {
+      all |= (long) WORDS.get(text, at);
+    }
+    for (; at < end; at++) {
+      all |= text[at];
+    }
+    return (all & HIGH_BITS) == 0;
+  }
+
+  private static boolean isAsciiWithoutEscapes(byte[] text, int start, int end) {
+    long found = 0;
+    if (end - start < Long.BYTES) {
+      for (int at = start; at < end; at++) {
+        found |= findSpecial((text[at] & 0xff) * ONES);
+      }
+    } else {
+      int last = end - Long.BYTES;
+      for (int at = start; at < last; at += Long.BYTES) {
+        found |= findSpecial((long) WORDS.get(text, at));
+      }
+      found |= findSpecial((long) WORDS.get(text, last));
+    }
+    return (found & HIGH_BITS) == 0;
+  }
+
+  /**
+   * Sets some byte's high bit exactly if one of the eight is beyond ASCII, a control character, a
+   * quote or a backslash. A subtraction sets that bit in a byte that was below what it takes away.
+   */
+  private static long findSpecial(long word) {
+    return word
+        | (word - ' ' * ONES)
+        | ((word ^ ('"' * ONES)) - ONES)
+        | ((word ^ ('\\' * ONES)) - ONES);
+  }
+}
