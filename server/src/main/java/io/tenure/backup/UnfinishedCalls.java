@@ -10,9 +10,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 
 /**
- * Finds the independent calls whose turns a host may hold after a restore, because the backup lacks the secret behind
- * {@code randomId()}. A callee keeps its answer until the alarm, hook or message that has called it
- * is finished. Such a turn runs again, and an id among its call's arguments is then another.
+ * Finds the independent calls whose turns a host may hold after a restore, because the backup lacks
+ * the secret behind {@code randomId()}. A callee keeps its answer until the alarm, hook or message
+ * that has called it is finished. Such a turn runs again, and an id among its call's arguments is
+ * then another.
  */
 final class UnfinishedCalls {
   private static final int MOST_NAMED = 1000;

@@ -1,15 +1,14 @@
 package io.tenure.host.state;
 
-import io.tenure.runtime.Rows;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.flow.HeapSizes;
+import io.tenure.runtime.Rows;
 import io.tenure.wire.StateKeys;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.Map;
 
 /**
  * Every entry that an object has from one key up to, but not including, another.

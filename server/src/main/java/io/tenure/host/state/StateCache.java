@@ -1,9 +1,9 @@
 package io.tenure.host.state;
 
-import io.tenure.runtime.Rows;
 import static java.util.Arrays.compareUnsigned;
 
 import com.google.protobuf.ByteString;
+import io.tenure.runtime.Rows;
 import io.tenure.wire.Entry;
 import io.tenure.wire.KeyRange;
 import io.tenure.wire.Page;
@@ -105,8 +105,7 @@ public final class StateCache {
    * Collects the entries of [from, to), lowest first, until there are so many. Returns the key at
    * which its knowledge ended before that, or null.
    */
-  public byte[] readUp(
-      byte[] from, byte[] to, long limit, Rows found) {
+  public byte[] readUp(byte[] from, byte[] to, long limit, Rows found) {
     for (byte[] key = from; compareUnsigned(key, to) < 0 && found.size() < limit; ) {
       CachedRange stretch = stretchAt(key);
       if (stretch == null) {
@@ -123,8 +122,7 @@ public final class StateCache {
   }
 
   /** The same, highest first. */
-  public byte[] readDown(
-      byte[] from, byte[] to, long limit, Rows found) {
+  public byte[] readDown(byte[] from, byte[] to, long limit, Rows found) {
     for (byte[] key = to; compareUnsigned(key, from) > 0 && found.size() < limit; ) {
       CachedRange stretch = stretchJustBelow(key);
       if (stretch == null) {

@@ -1,6 +1,5 @@
 package io.tenure.host.turn;
 
-import io.tenure.runtime.Rows;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
@@ -10,6 +9,7 @@ import io.tenure.host.state.RowCount;
 import io.tenure.host.state.StateCache;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.Rows;
 import io.tenure.runtime.SocketOutput;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Turns;
@@ -257,12 +257,7 @@ public final class Turn implements TurnState {
   }
 
   /** Adds the entries up to the first unknown key, and returns that key, or null if it met none. */
-  private byte[] readKnown(
-      byte[] lower,
-      byte[] upper,
-      int limit,
-      boolean downwards,
-      Rows found) {
+  private byte[] readKnown(byte[] lower, byte[] upper, int limit, boolean downwards, Rows found) {
     if (writes.isEmpty()) {
       return downwards
           ? cache.readDown(lower, upper, limit, found)

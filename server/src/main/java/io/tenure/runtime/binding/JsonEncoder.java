@@ -1,11 +1,11 @@
 package io.tenure.runtime.binding;
 
-import io.tenure.api.spi.Unread;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.api.Json;
 import io.tenure.api.spi.GetterMarks;
 import io.tenure.api.spi.JsonMapping;
+import io.tenure.api.spi.Unread;
 import io.tenure.payload.BytesJson;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Violation;
@@ -84,7 +84,8 @@ public final class JsonEncoder {
       return encodeForAnObject(value);
     }
     // The writer of a declared List or Map would look at each of its rows.
-    return encode(value, value instanceof Unread rows && !rows.isDecoded() ? EVENTS.writer : writer);
+    return encode(
+        value, value instanceof Unread rows && !rows.isDecoded() ? EVENTS.writer : writer);
   }
 
   /** The same JSON with {@link GetterMarks}, for a reader that makes Java values of it. */

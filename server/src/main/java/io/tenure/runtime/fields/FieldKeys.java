@@ -1,11 +1,11 @@
 package io.tenure.runtime.fields;
 
-import io.tenure.runtime.Rows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.runtime.Limits;
+import io.tenure.runtime.Rows;
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.values.ByteSpan;
 import java.io.ByteArrayOutputStream;

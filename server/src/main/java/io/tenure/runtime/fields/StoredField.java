@@ -1,14 +1,14 @@
 package io.tenure.runtime.fields;
 
-import io.tenure.runtime.values.PlainRows;
-import io.tenure.runtime.Rows;
 import com.google.protobuf.ByteString;
 import io.tenure.api.TypeOf;
 import io.tenure.api.Versioned;
 import io.tenure.runtime.Limits;
+import io.tenure.runtime.Rows;
 import io.tenure.runtime.UserObject;
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.shapes.Place;
+import io.tenure.runtime.values.PlainRows;
 import io.tenure.runtime.values.UnfitValue;
 import java.lang.reflect.Type;
 import java.util.ArrayList;

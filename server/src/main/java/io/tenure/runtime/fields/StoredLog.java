@@ -1,8 +1,8 @@
 package io.tenure.runtime.fields;
 
-import io.tenure.runtime.Rows;
 import com.google.protobuf.ByteString;
 import io.tenure.api.DurableLog;
+import io.tenure.runtime.Rows;
 import io.tenure.runtime.UserObject;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.tenure.runtime.fields;
 
-import io.tenure.runtime.Rows;
 import com.google.protobuf.ByteString;
 import io.tenure.api.DurableMap;
 import io.tenure.api.Range;
+import io.tenure.runtime.Rows;
 import io.tenure.runtime.UserObject;
 import java.util.Collection;
 import java.util.LinkedHashMap;

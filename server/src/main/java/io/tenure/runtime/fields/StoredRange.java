@@ -1,12 +1,9 @@
 package io.tenure.runtime.fields;
 
-import io.tenure.runtime.Rows;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Range;
+import io.tenure.runtime.Rows;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
 
 /** The entries of a map whose stored keys lie in [lower, upper). */

@@ -1,9 +1,9 @@
 package io.tenure.runtime.values;
 
-import io.tenure.api.spi.Unread;
 import static io.tenure.runtime.values.UnfitValue.nameOf;
 
 import io.tenure.api.spi.KotlinClasses;
+import io.tenure.api.spi.Unread;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;

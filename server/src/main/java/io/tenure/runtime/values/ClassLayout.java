@@ -1,6 +1,5 @@
 package io.tenure.runtime.values;
 
-import io.tenure.api.spi.Unread;
 import static io.tenure.runtime.values.UnfitValue.nameOf;
 
 import io.tenure.api.Cell;
@@ -9,6 +8,7 @@ import io.tenure.api.DurableObject;
 import io.tenure.api.Range;
 import io.tenure.api.spi.ClassFiles;
 import io.tenure.api.spi.KotlinClasses;
+import io.tenure.api.spi.Unread;
 import java.io.Externalizable;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;

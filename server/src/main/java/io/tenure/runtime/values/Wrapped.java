@@ -1,8 +1,8 @@
 package io.tenure.runtime.values;
 
-import io.tenure.api.spi.Unread;
 import static io.tenure.runtime.values.UnfitValue.nameOf;
 
+import io.tenure.api.spi.Unread;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;

@@ -1,9 +1,9 @@
 package io.tenure.host.state;
 
-import io.tenure.runtime.Rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tenure.runtime.Rows;
 import io.tenure.wire.Entry;
 import io.tenure.wire.KeyRange;
 import io.tenure.wire.StateKeys;
