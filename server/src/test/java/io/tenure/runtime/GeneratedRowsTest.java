@@ -14,6 +14,7 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -35,7 +36,8 @@ class GeneratedRowsTest {
   @Test
   void rows_giveTheSameOutcomeUnread_whateverVersionOfTheTypeHasStoredThem() throws Exception {
     ClassLoader first = compile(_ -> Change.NONE);
-    ClassLoader next = compile(seed -> Change.values()[1 + seed % (Change.values().length - 1)]);
+    List<Change> changes = List.copyOf(EnumSet.complementOf(EnumSet.of(Change.NONE)));
+    ClassLoader next = compile(seed -> changes.get(seed % changes.size()));
     int unread = 0;
     int failures = 0;
     for (int seed = 0; seed < TYPES; seed++) {

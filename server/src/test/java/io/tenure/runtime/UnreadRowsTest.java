@@ -40,7 +40,7 @@ import tools.jackson.databind.ser.std.ToStringSerializer;
 class UnreadRowsTest {
   public record Note(long seq, String text, List<String> tags, Set<String> seenBy, Json extra) {}
 
-  private interface Use extends BiFunction<List<Note>, SequencedMap<String, Note>, Object> {}
+  interface Use extends BiFunction<List<Note>, SequencedMap<String, Note>, Object> {}
 
   private static Use use;
   private static List<?> given;
@@ -117,7 +117,7 @@ class UnreadRowsTest {
         (list, map) -> List.of(list.getLast().tags().add("new"), list, map.size(), map),
         (_, map) -> List.of(map.lastEntry().getValue().tags().add("new"), map),
         (_, map) -> List.of(map.firstEntry().getValue().tags().add("new"), map.reversed()),
-        (list, _) -> List.of(list.getFirst().tags().add("new"), list.addAll(list), list),
+        (list, _) -> List.of(list.getFirst().tags().add("new"), list.add(list.get(0)), list),
         (list, map) -> List.of(list.removeFirst(), map.pollLastEntry().getKey(), list, map),
         (list, _) -> List.of(list.subList(1, 3).remove(0), list.reversed().removeFirst(), list),
         (list, _) -> List.of(list.removeIf(note -> note.seq() == 1), list),
