@@ -3,6 +3,7 @@ package io.tenure.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.api.spi.JsonMapping;
+import io.tenure.api.spi.RawText;
 import java.io.ByteArrayOutputStream;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -10,6 +11,8 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.StreamWriteConstraints;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.UTF8JsonGenerator;
+import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueDeserializer;
@@ -22,6 +25,7 @@ final class JsonText {
       JsonMapping.VALUES
           .tokenStreamFactory()
           .rebuild()
+          .recyclerPool(JsonRecyclerPools.threadLocalPool())
           .streamWriteConstraints(
               StreamWriteConstraints.builder().maxNestingDepth(Integer.MAX_VALUE).build())
           .build();
@@ -31,7 +35,13 @@ final class JsonText {
   static final class Writer extends ValueSerializer<Json> {
     @Override
     public void serialize(Json value, JsonGenerator out, SerializationContext context) {
-      out.writeRawValue(value.toString());
+      if (out instanceof UTF8JsonGenerator) {
+        // It would encode a string one character at a time.
+        byte[] text = value.toString().getBytes(UTF_8);
+        out.writeRawValue(new RawText().of(text, 0, text.length));
+      } else {
+        out.writeRawValue(value.toString());
+      }
     }
   }
 
@@ -39,7 +49,7 @@ final class JsonText {
     @Override
     public Json deserialize(JsonParser in, DeserializationContext context) {
       // Writing bytes rather than characters escapes lone surrogates, which UTF-8 cannot carry.
-      var text = new ByteArrayOutputStream();
+      var text = new ByteArrayOutputStream(0);
       try (JsonGenerator out = COPIES.createGenerator(ObjectWriteContext.empty(), text)) {
         int depth = copyToken(in, out);
         while (depth > 0) {

@@ -2,14 +2,13 @@ package io.tenure.runtime;
 
 import com.google.protobuf.ByteString;
 import io.tenure.api.Caller;
-import io.tenure.api.spi.JsonMapping;
+import io.tenure.api.spi.ReusedParser;
 import io.tenure.runtime.binding.ArgumentText;
 import io.tenure.runtime.outgoing.Report;
 import io.tenure.runtime.values.ByteSpan;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import tools.jackson.core.JsonParser;
 
 /**
  * A call's named arguments: a JSON object, or nothing at all.
@@ -101,9 +100,8 @@ public record Arguments(
   }
 
   /** Whoever reads arguments needs the same limits, or would take sound ones for malformed. */
-  public JsonParser parser() {
+  public ReusedParser parser() {
     var text = new ByteSpan(ArgumentText.withoutByteOrderMark(json));
-    return JsonMapping.ARGUMENTS.createParser(
-        text.array(), text.start(), text.end() - text.start());
+    return ReusedParser.of(text.array(), text.start(), text.end());
   }
 }

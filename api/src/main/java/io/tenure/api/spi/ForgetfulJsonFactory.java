@@ -3,6 +3,7 @@ package io.tenure.api.spi;
 import tools.jackson.core.JsonEncoding;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.io.ContentReference;
 import tools.jackson.core.io.IOContext;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.UTF8StreamJsonParser;
@@ -21,13 +22,27 @@ public final class ForgetfulJsonFactory extends JsonFactory {
   private final JsonFactory settings;
 
   public ForgetfulJsonFactory(JsonFactory settings) {
-    super(settings.rebuild().disable(Feature.CANONICALIZE_PROPERTY_NAMES));
+    // Rebuilding a factory forgets its pool.
+    super(
+        settings
+            .rebuild()
+            .recyclerPool(settings._getRecyclerPool())
+            .disable(Feature.CANONICALIZE_PROPERTY_NAMES));
     this.settings = settings;
   }
 
   @Override
   public ForgetfulJsonFactory copy() {
     return new ForgetfulJsonFactory(settings);
+  }
+
+  ReusedParser createReusedParser(ObjectReadContext context) {
+    return new ReusedParser(
+        context,
+        _createContext(ContentReference.redacted(), false, JsonEncoding.UTF8),
+        context.getStreamReadFeatures(_streamReadFeatures),
+        context.getFormatReadFeatures(_formatReadFeatures),
+        _byteSymbolCanonicalizer.makeChildOrPlaceholder(_factoryFeatures));
   }
 
   @Override

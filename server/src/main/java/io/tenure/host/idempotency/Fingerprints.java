@@ -1,6 +1,7 @@
 package io.tenure.host.idempotency;
 
 import io.tenure.api.spi.JsonMapping;
+import io.tenure.api.spi.ReusedParser;
 import io.tenure.payload.WebCalls;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ParameterForm;
@@ -74,7 +75,8 @@ public final class Fingerprints {
     Call call = request.call;
     boolean isExact = ExactQuery.namesEveryString(call.getStringArgumentsList());
     long sum = EMPTY_OBJECT;
-    try (JsonParser parser = new Arguments(call.getArguments(), /* fromQuery= */ true).parser()) {
+    ReusedParser parser = new Arguments(call.getArguments(), /* fromQuery= */ true).parser();
+    try {
       parser.nextToken();
       for (String name = parser.nextName(); name != null; name = parser.nextName()) {
         ParameterForm form =
@@ -93,6 +95,8 @@ public final class Fingerprints {
       }
     } catch (JacksonException _) {
       return of(call);
+    } finally {
+      parser.release();
     }
     return Hashes.mix(Hashes.of(call.getMethod()) + sum);
   }
@@ -120,11 +124,14 @@ public final class Fingerprints {
   }
 
   private static long of(long method, Arguments json, boolean hasMarks) {
-    try (JsonParser parser = json.parser()) {
+    ReusedParser parser = json.parser();
+    try {
       long arguments = parser.nextToken() == null ? EMPTY_OBJECT : ofValue(parser, hasMarks);
       return parser.nextToken() == null ? Hashes.mix(method + arguments) : method;
     } catch (JacksonException malformed) {
       return method;
+    } finally {
+      parser.release();
     }
   }
 

@@ -3,12 +3,12 @@ package io.tenure.runtime.binding;
 import static java.util.stream.Collectors.joining;
 
 import io.tenure.api.spi.GetterMarks;
+import io.tenure.api.spi.ReusedParser;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Arguments.Reading;
 import io.tenure.runtime.ParameterForm;
 import io.tenure.runtime.values.TypeShapes;
 import java.util.List;
-import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.exc.StreamReadException;
@@ -52,7 +52,8 @@ final class Binder {
     if (!arguments.json().isValidUtf8()) {
       throw ArgumentText.refusalOf(arguments.json(), "the arguments are not UTF-8");
     }
-    try (JsonParser in = arguments.parser()) {
+    ReusedParser in = arguments.parser();
+    try {
       if (in.nextToken() != JsonToken.START_OBJECT) {
         throw ArgumentText.refusalOf(arguments.json(), "the arguments must be a JSON object");
       }
@@ -80,6 +81,8 @@ final class Binder {
     } catch (StreamReadException e) {
       throw ArgumentText.refusalOf(
           arguments.json(), "the arguments are not valid JSON: " + withoutAdvice(e));
+    } finally {
+      in.release();
     }
   }
 

@@ -2,6 +2,7 @@ package io.tenure.runtime.binding;
 
 import com.google.protobuf.ByteString;
 import io.tenure.api.spi.JsonMapping;
+import io.tenure.api.spi.ReusedParser;
 import io.tenure.runtime.Arguments;
 import java.io.StringWriter;
 import java.util.List;
@@ -37,8 +38,8 @@ public final class ExactQuery {
 
   private static ByteString jsonOf(Arguments given) {
     var json = new StringWriter();
-    try (JsonParser in = given.parser();
-        JsonGenerator out = JsonMapping.ARGUMENTS.createGenerator(json)) {
+    ReusedParser in = given.parser();
+    try (JsonGenerator out = JsonMapping.ARGUMENTS.createGenerator(json)) {
       in.nextToken();
       out.writeStartObject();
       for (String name = in.nextName(); name != null; name = in.nextName()) {
@@ -55,6 +56,8 @@ public final class ExactQuery {
       out.writeEndObject();
     } catch (JacksonException _) {
       throw new ArgumentMismatch("an argument is given twice, or its name is too long");
+    } finally {
+      in.release();
     }
     return ByteString.copyFromUtf8(json.toString());
   }

@@ -1,7 +1,6 @@
 package io.tenure.runtime.binding;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.api.Json;
 import io.tenure.api.spi.GetterMarks;
 import io.tenure.api.spi.JsonMapping;
@@ -12,9 +11,7 @@ import io.tenure.runtime.Violation;
 import io.tenure.runtime.scheduling.TurnThread;
 import io.tenure.runtime.values.SentValues;
 import io.tenure.runtime.values.UnfitValue;
-import java.io.OutputStream;
 import java.lang.reflect.Type;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -45,6 +42,9 @@ public final class JsonEncoder {
 
   private final ObjectWriter writer;
 
+  /** The serializer of the declared type. */
+  private final ObjectWriter.Prefetch declared;
+
   /** Whether another object or an effect will take the value over, and may store it. */
   private final boolean isInput;
 
@@ -57,7 +57,9 @@ public final class JsonEncoder {
 
   private JsonEncoder(Type type, String what, int limitBytes, boolean isInput) {
     // Not writerFor, which would write a list's elements as their declared type, whatever they are.
-    this.writer = JsonMapping.VALUES.writer().forType(JsonMapping.VALUES.constructType(type));
+    JavaType resolved = JsonMapping.VALUES.constructType(type);
+    this.writer = JsonMapping.VALUES.writer().forType(resolved);
+    this.declared = ObjectWriter.Prefetch.empty.forRootType(writer, resolved);
     this.isInput = isInput;
     this.what = what;
     this.limitBytes = limitBytes;
@@ -80,12 +82,7 @@ public final class JsonEncoder {
   }
 
   public ByteString encode(Object value) {
-    if (isInput) {
-      return encodeForAnObject(value);
-    }
-    // The writer of a declared List or Map would look at each of its rows.
-    return encode(
-        value, value instanceof Unread rows && !rows.isDecoded() ? EVENTS.writer : writer);
+    return isInput ? encodeForAnObject(value) : encode(value, null);
   }
 
   /** The same JSON with {@link GetterMarks}, for a reader that makes Java values of it. */
@@ -106,7 +103,8 @@ public final class JsonEncoder {
     return hasMembers.getPlain() ? json.concat(END_OF_MARKS) : json;
   }
 
-  private ByteString encode(Object value, ObjectWriter writer) {
+  /** The writer of marks is mostly null. */
+  private ByteString encode(Object value, ObjectWriter marking) {
     if (value instanceof Long number) {
       return ByteString.copyFromUtf8(number.toString());
     }
@@ -114,9 +112,17 @@ public final class JsonEncoder {
       TurnThread.noteOutput(bytes.length);
       return BytesJson.of(bytes);
     }
-    var out = new Output();
     try {
-      writer.writeValue(out, value);
+      if (marking == null) {
+        // The serializer of a declared List or Map would look at each of its rows.
+        boolean isUnread = value instanceof Unread rows && !rows.isDecoded();
+        return ReusedGenerator.write(
+            isUnread ? ObjectWriter.Prefetch.empty : declared, value, what, limitBytes);
+      }
+      var out = new JsonOutput();
+      out.limit(what, limitBytes);
+      marking.writeValue(out, value);
+      return out.take();
     } catch (JacksonException e) {
       if (e.getCause() instanceof UnfitValue unfit) {
         String detail = Limits.shorten(what + " cannot be sent: " + unfit.getMessage());
@@ -137,47 +143,6 @@ public final class JsonEncoder {
                       what,
                       value.getClass().getSimpleName(),
                       UnfitValue.of(reason, e).getMessage())));
-    }
-    return out.toByteString();
-  }
-
-  /** Fails as soon as the limit is passed, rather than once the heap is full. */
-  private final class Output extends OutputStream {
-    /** A large value is kept in pieces, because growing one array would need thrice its size. */
-    private static final int PIECE_BYTES = 1 << 20;
-
-    private ByteString earlierPieces = ByteString.EMPTY;
-    private byte[] bytes = {};
-    private int size;
-
-    @Override
-    public void write(int oneByte) {
-      write(new byte[] {(byte) oneByte}, 0, 1);
-    }
-
-    @Override
-    public void write(byte[] more, int offset, int length) {
-      if (length > limitBytes - earlierPieces.size() - size) {
-        throw new Violation(what + " is larger than " + (limitBytes >> 20) + " MiB");
-      }
-      if (length > PIECE_BYTES - size) {
-        TurnThread.noteOutput(size);
-        earlierPieces = toByteString();
-        bytes = new byte[PIECE_BYTES];
-        size = 0;
-      }
-      if (length > bytes.length - size) {
-        // A small value arrives in one piece, and so gets an array of just its size.
-        bytes = Arrays.copyOf(bytes, Math.max(size + length, 2 * size));
-      }
-      System.arraycopy(more, offset, bytes, size, length);
-      size += length;
-    }
-
-    ByteString toByteString() {
-      return earlierPieces.concat(
-          UnsafeByteOperations.unsafeWrap(
-              size == bytes.length ? bytes : Arrays.copyOf(bytes, size)));
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.tenure.runtime.binding;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tenure.api.Json;
 import io.tenure.api.spi.AbsentMembers;
 import io.tenure.api.spi.ExactNumberParser;
@@ -8,6 +10,7 @@ import io.tenure.api.spi.JsonMapping;
 import io.tenure.api.spi.KotlinParameters;
 import io.tenure.api.spi.MergedKeys;
 import io.tenure.api.spi.RefusedMember;
+import io.tenure.api.spi.ReusedParser;
 import io.tenure.api.spi.TooManyCopies;
 import io.tenure.runtime.Arguments.Reading;
 import io.tenure.runtime.Limits;
@@ -183,7 +186,9 @@ final class UserParameter {
     if ((textual && !isCount) || (isMeantAsString && mayBeString())) {
       return read(string, Reading.STRICT, null);
     }
-    try (JsonParser in = JsonMapping.ARGUMENTS.createParser(string.getString())) {
+    byte[] json = string.getString().getBytes(UTF_8);
+    ReusedParser in = ReusedParser.of(json, 0, json.length);
+    try {
       if (in.nextToken() == null) {
         throw wrongType();
       }
@@ -194,6 +199,8 @@ final class UserParameter {
       return value;
     } catch (StreamReadException _) {
       throw wrongType();
+    } finally {
+      in.release();
     }
   }
 

@@ -100,12 +100,13 @@ final class FieldKeys {
   /** The index takes no more bytes than it needs. Its width comes first, to keep the order. */
   static ByteString logEntry(ByteString prefix, long index) {
     int width = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(index), Byte.SIZE);
-    byte[] suffix = new byte[1 + width];
-    suffix[0] = (byte) width;
+    var key = new byte[prefix.size() + 1 + width];
+    prefix.copyTo(key, 0);
+    key[prefix.size()] = (byte) width;
     for (int i = 0; i < width; i++) {
-      suffix[width - i] = (byte) (index >>> (Byte.SIZE * i));
+      key[key.length - 1 - i] = (byte) (index >>> (Byte.SIZE * i));
     }
-    return join(prefix, suffix);
+    return UnsafeByteOperations.unsafeWrap(key);
   }
 
   /** The lowest key above this one. */

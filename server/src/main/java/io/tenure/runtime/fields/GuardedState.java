@@ -12,7 +12,6 @@ import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.runtime.scheduling.TurnThread;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,11 +34,10 @@ public final class GuardedState implements TurnState {
 
   private boolean writable;
   private String whoMayNotWrite = "a constructor or a @ReadOnly method";
-  private long writtenBytes;
   private boolean hasWrittenSinceDeletion;
 
-  /** What each key counts for. Only its last write is kept, so only that one counts. */
-  private Map<ByteString, Integer> bytesByKey = Map.of();
+  /** Null until the code writes something. */
+  private WriteTally tally;
 
   private int postedItems;
   private long postedBytes;
@@ -350,13 +348,6 @@ public final class GuardedState implements TurnState {
     return state.lastEvent();
   }
 
-  private void admitWriteOf(ByteString key, int bytes) {
-    bytesByKey = bytesByKey.isEmpty() ? new HashMap<>() : bytesByKey;
-    Integer replaced = bytesByKey.put(key, bytes + Limits.WRITE_OVERHEAD_BYTES);
-    writtenBytes -= replaced == null ? 0 : replaced;
-    admitWrite(bytes);
-  }
-
   @Override
   public void takeRoomAside(long bytes) {
     try {
@@ -368,17 +359,21 @@ public final class GuardedState implements TurnState {
 
   @Override
   public long roomToWrite() {
-    return Limits.WRITTEN_BYTES - writtenBytes;
+    return tally == null ? Limits.WRITTEN_BYTES : tally.room();
   }
 
   private void admitWrite(int bytes) {
+    admitWriteOf(null, bytes);
+  }
+
+  private void admitWriteOf(ByteString key, int bytes) {
     if (!writable) {
       throw remember(new Violation(whoMayNotWrite + " may not write or emit"));
     }
     hasWrittenSinceDeletion = true;
-    writtenBytes += bytes + Limits.WRITE_OVERHEAD_BYTES;
+    tally = tally != null ? tally : new WriteTally();
     TurnThread.noteOutput(bytes + Limits.WRITE_OVERHEAD_BYTES);
-    if (writtenBytes > Limits.WRITTEN_BYTES) {
+    if (!tally.tryToAdd(key, bytes + Limits.WRITE_OVERHEAD_BYTES)) {
       throw remember(
           new Violation("the turn wrote more than " + (Limits.WRITTEN_BYTES >> 20) + " MiB"));
     }

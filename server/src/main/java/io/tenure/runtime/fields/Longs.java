@@ -21,7 +21,11 @@ final class Longs {
     return UnsafeByteOperations.unsafeWrap(bytes);
   }
 
-  static long at(byte[] stored, int index) {
-    return (long) LONGS.get(stored, Long.BYTES * index);
+  static long at(ByteString stored, int index) {
+    long number = 0;
+    for (int at = Long.BYTES * index; at < Long.BYTES * (index + 1); at++) {
+      number = number << Byte.SIZE | Byte.toUnsignedInt(stored.byteAt(at));
+    }
+    return number;
   }
 }

@@ -19,8 +19,7 @@ final class StoredLog<E> extends StoredField<E, DurableLog<E>> implements Durabl
       if (stored == null) {
         return new Extent(0, 0);
       }
-      byte[] bytes = stored.toByteArray();
-      return new Extent(Longs.at(bytes, 0), Longs.at(bytes, 1));
+      return new Extent(Longs.at(stored, 0), Longs.at(stored, 1));
     }
 
     ByteString encode() {

@@ -215,6 +215,6 @@ class StoredMap<V> extends StoredField<V, DurableMap<V>> implements DurableMap<V
   }
 
   private static long longIn(ByteString stored) {
-    return Longs.at(stored.toByteArray(), 0);
+    return Longs.at(stored, 0);
   }
 }

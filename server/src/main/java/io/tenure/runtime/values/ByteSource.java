@@ -95,7 +95,7 @@ final class ByteSource {
   }
 
   int readCount() {
-    return Math.toIntExact(readUnsigned());
+    return bytes[position] >= 0 ? bytes[position++] : Math.toIntExact(readUnsigned());
   }
 
   long readSigned() {
@@ -126,10 +126,12 @@ final class ByteSource {
   /** Moves past the next text if it is this one, and says whether it was. */
   boolean skipText(byte[] expected) {
     int start = position;
-    int length = readCount();
-    boolean matches =
-        Arrays.equals(bytes, position, position + length, expected, 0, expected.length);
-    position = matches ? position + length : start;
+    boolean matches = readCount() == expected.length;
+    // Names are short, and Arrays.equals takes longer to begin than this does to end.
+    for (int i = 0; matches && i < expected.length; i++) {
+      matches = bytes[position + i] == expected[i];
+    }
+    position = matches ? position + expected.length : start;
     return matches;
   }
 }

@@ -92,7 +92,7 @@ final class DeclaredType {
 
   /** The type of a place that may hold anything. */
   DeclaredType any() {
-    return types.of(Object.class);
+    return types.any;
   }
 
   /** Null if this enum has no such constant. */

@@ -16,6 +16,9 @@ public final class DeclaredTypes {
   private final ClassLoader loader;
   private final Map<JavaType, DeclaredType> known = new ConcurrentHashMap<>();
 
+  /** The type of a place that may hold anything. */
+  final DeclaredType any = of(Object.class);
+
   /** The loader finds the classes that stored values name. */
   public DeclaredTypes(ClassLoader loader) {
     this.loader = loader;

@@ -1,5 +1,9 @@
 package io.tenure.runtime.values;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Comparator;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.SerializableString;
 import tools.jackson.databind.ValueSerializer;
@@ -106,7 +110,7 @@ abstract class PlainForm {
     }
   }
 
-  /** A value without members, such as a time or a constant. It is decoded, and left to Jackson. */
+  /** A value without members, such as a time. It is decoded, and left to Jackson. */
   static final class Single extends PlainForm {
     private final DeclaredType type;
     private final int ownTag;
@@ -124,8 +128,6 @@ abstract class PlainForm {
     boolean matches(int tag, ByteSource in) {
       if (tag != ownTag) {
         return tag == Tag.FALSE && ownTag == Tag.TRUE;
-      } else if (tag == Tag.ENUM) {
-        return type.constantNamed(in.readText()) != null;
       } else if (type.layout() instanceof ClassLayout.Converted(Conversion<?, ?> conversion)
           && in.peek() != conversion.id()) {
         return false;
@@ -138,6 +140,53 @@ abstract class PlainForm {
     void write(int tag, ByteSource in, RowWriter writer) {
       in.seek(in.position() - 1);
       serializer.serialize(writer.reader().read(type), writer.out, writer.context);
+    }
+  }
+
+  /** An enum. */
+  static final class Constants extends PlainForm {
+    private final ValueSerializer<Object> serializer;
+
+    /** Both are in the order of the stored names. */
+    private final Object[] constants;
+
+    private final byte[][] names;
+
+    Constants(DeclaredType type, ValueSerializer<Object> serializer) {
+      super(type);
+      this.serializer = serializer;
+      this.constants = type.boxed.getEnumConstants();
+      Arrays.sort(constants, Comparator.comparing(Constants::nameOf, Arrays::compare));
+      this.names = Arrays.stream(constants).map(Constants::nameOf).toArray(byte[][]::new);
+    }
+
+    private static byte[] nameOf(Object constant) {
+      return ((Enum<?>) constant).name().getBytes(UTF_8);
+    }
+
+    @Override
+    boolean matches(int tag, ByteSource in) {
+      return tag == Tag.ENUM && readConstant(in) != null;
+    }
+
+    @Override
+    void write(int tag, ByteSource in, RowWriter writer) {
+      serializer.serialize(readConstant(in), writer.out, writer.context);
+    }
+
+    private Object readConstant(ByteSource in) {
+      int start = in.skipBytes();
+      for (int low = 0, high = names.length - 1; low <= high; ) {
+        int index = (low + high) >>> 1;
+        byte[] name = names[index];
+        int order = Arrays.compare(name, 0, name.length, in.array(), start, in.index());
+        if (order == 0) {
+          return constants[index];
+        }
+        low = order < 0 ? index + 1 : low;
+        high = order < 0 ? high : index - 1;
+      }
+      return null;
     }
   }
 

@@ -86,7 +86,7 @@ final class PlainForms {
   static PlainForm of(DeclaredType type) {
     try {
       return new PlainForms().formOf(type);
-    } catch (JacksonException | UnfitValue | LinkageError _) {
+    } catch (JacksonException | UnfitValue | TypeNotPresentException | LinkageError _) {
       // It is for the code that decodes or writes such a value to report that, if any does.
       return null;
     }
@@ -112,8 +112,10 @@ final class PlainForms {
       return null;
     } else if (OTHER_TAGS.containsKey(raw)) {
       return single(type, OTHER_TAGS.get(raw));
-    } else if (CONVERTED.contains(raw) || raw.isEnum()) {
-      return single(type, raw.isEnum() ? Tag.ENUM : Tag.CONVERTED);
+    } else if (CONVERTED.contains(raw)) {
+      return single(type, Tag.CONVERTED);
+    } else if (raw.isEnum()) {
+      return constants(type);
     } else if (raw == List.class || raw == Optional.class) {
       return elements(type, raw == List.class ? Container.LIST : Container.OPTIONAL, 0);
     } else if (raw == Set.class) {
@@ -134,13 +136,15 @@ final class PlainForms {
   }
 
   private PlainForm single(DeclaredType type, int tag) {
-    // A constant with a body has a class of its own, which may have annotations too.
-    if (type.boxed.isEnum()
-        && type.boxed.isSealed()
-        && Arrays.stream(type.boxed.getPermittedSubclasses()).anyMatch(SentContents::isAnnotated)) {
-      return null;
-    }
     return new PlainForm.Single(type, tag, json.findContentValueSerializer(type.boxed, null));
+  }
+
+  /** A constant with a body has a class of its own, which may have annotations too. */
+  private PlainForm constants(DeclaredType type) {
+    return Arrays.stream(type.boxed.getEnumConstants())
+            .anyMatch(constant -> SentContents.isAnnotated(constant.getClass()))
+        ? null
+        : new PlainForm.Constants(type, json.findContentValueSerializer(type.boxed, null));
   }
 
   private PlainForm elements(DeclaredType type, Container container, int index) {

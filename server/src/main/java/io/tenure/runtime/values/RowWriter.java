@@ -3,6 +3,7 @@ package io.tenure.runtime.values;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.api.spi.RawText;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -14,7 +15,8 @@ public final class RowWriter {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
   private static final long ONES = 0x0101010101010101L;
-  private static final long HIGH_BITS = ONES << 7;
+  private static final long BEYOND_ASCII = ONES << 7;
+  private static final long TO_ESCAPE = ONES << 6;
 
   final JsonGenerator out;
   final SerializationContext context;
@@ -46,12 +48,13 @@ public final class RowWriter {
   }
 
   void writeString(byte[] text, int start, int end) {
-    if (isAsciiWithoutEscapes(text, start, end)) {
-      out.writeRawUTF8String(text, start, end - start);
-    } else if (isUtf8(text, start, end)) {
+    long found = scan(text, start, end);
+    if ((found & BEYOND_ASCII) != 0 && !isUtf8(text, start, end)) {
+      out.writeString(new String(text, start, end - start, UTF_8));
+    } else if ((found & TO_ESCAPE) != 0) {
       out.writeUTF8String(text, start, end - start);
     } else {
-      out.writeString(new String(text, start, end - start, UTF_8));
+      out.writeRawUTF8String(text, start, end - start);
     }
   }
 
@@ -77,33 +80,32 @@ public final class RowWriter {
     for (; at < end; at++) {
       all |= text[at];
     }
-    return (all & HIGH_BITS) == 0;
+    return (all & BEYOND_ASCII) == 0;
   }
 
-  private static boolean isAsciiWithoutEscapes(byte[] text, int start, int end) {
-    long found = 0;
-    if (end - start < Long.BYTES) {
-      for (int at = start; at < end; at++) {
-        found |= findSpecial((text[at] & 0xff) * ONES);
-      }
-    } else {
-      int last = end - Long.BYTES;
-      for (int at = start; at < last; at += Long.BYTES) {
-        found |= findSpecial((long) WORDS.get(text, at));
-      }
-      found |= findSpecial((long) WORDS.get(text, last));
+  /** Says which kinds of byte the text has, as bits of the two masks. */
+  private static long scan(byte[] text, int start, int end) {
+    long all = 0;
+    long special = 0;
+    int at = start;
+    for (; at <= end - Long.BYTES; at += Long.BYTES) {
+      long word = (long) WORDS.get(text, at);
+      all |= word;
+      special |= findSpecial(word);
     }
-    return (found & HIGH_BITS) == 0;
+    for (; at < end; at++) {
+      all |= text[at];
+      special |= findSpecial(Byte.toUnsignedLong(text[at]) * ONES);
+    }
+    return (all & BEYOND_ASCII) | ((special >>> 1) & TO_ESCAPE);
   }
 
   /**
-   * Sets some byte's high bit exactly if one of the eight is beyond ASCII, a control character, a
-   * quote or a backslash. A subtraction sets that bit in a byte that was below what it takes away.
+   * Sets some byte's high bit exactly if one of the eight is a control character, a quote or a
+   * backslash. A subtraction sets that bit in a byte of ASCII that was below what it takes away.
    */
   private static long findSpecial(long word) {
-    return word
-        | (word - ' ' * ONES)
-        | ((word ^ ('"' * ONES)) - ONES)
-        | ((word ^ ('\\' * ONES)) - ONES);
+    return ~word
+        & ((word - ' ' * ONES) | ((word ^ ('"' * ONES)) - ONES) | ((word ^ ('\\' * ONES)) - ONES));
   }
 }

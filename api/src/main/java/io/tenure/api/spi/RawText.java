@@ -1,4 +1,4 @@
-package io.tenure.runtime.values;
+package io.tenure.api.spi;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -13,12 +13,12 @@ import tools.jackson.core.io.SerializedString;
  * UTF-8 in a part of an array. A generator takes the bytes of a raw value only in this guise, and
  * asks only for the unquoted ones.
  */
-final class RawText implements SerializableString {
+public final class RawText implements SerializableString {
   private byte[] text;
   private int start;
   private int end;
 
-  RawText of(byte[] array, int from, int to) {
+  public RawText of(byte[] array, int from, int to) {
     text = array;
     start = from;
     end = to;

@@ -1,0 +1,121 @@
+package io.tenure.api.spi;
+
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.TreeNode;
+import tools.jackson.core.io.IOContext;
+import tools.jackson.core.json.UTF8StreamJsonParser;
+import tools.jackson.core.sym.ByteQuadsCanonicalizer;
+import tools.jackson.core.type.ResolvedType;
+import tools.jackson.core.type.TypeReference;
+import tools.jackson.databind.deser.DeserializationContextExt;
+
+/**
+ * A parser of {@link JsonMapping#ARGUMENTS} that its thread keeps for the next text, since making
+ * one costs as much as parsing a small call. To Jackson the texts are a series of values, which it
+ * can read one after another. One that has not come to the end of its text is not kept.
+ */
+public final class ReusedParser extends UTF8StreamJsonParser {
+  /** A longer text may have made the buffers grow. */
+  private static final int LONGEST_TEXT_BYTES = 4 << 10;
+
+  private static final byte[] NO_TEXT = {};
+  private static final ThreadLocal<Spares> SPARES = ThreadLocal.withInitial(Spares::new);
+
+  /** A thread needs two while it reads JSON inside a string. */
+  private static final class Spares {
+    ReusedParser first;
+  }
+
+  private Spares owner;
+  private ReusedParser nextSpare;
+  private boolean mayBeKept;
+
+  ReusedParser(
+      ObjectReadContext context,
+      IOContext io,
+      int streamFeatures,
+      int formatFeatures,
+      ByteQuadsCanonicalizer names) {
+    super(context, io, streamFeatures, formatFeatures, null, names, NO_TEXT, 0, 0, 0, false);
+  }
+
+  /** The same thread must {@link #release} it, once. */
+  public static ReusedParser of(byte[] text, int start, int end) {
+    Spares spares = SPARES.get();
+    ReusedParser parser = spares.first;
+    if (parser == null) {
+      DeserializationContextExt context = JsonMapping.ARGUMENTS._deserializationContext();
+      var factory = (ForgetfulJsonFactory) JsonMapping.ARGUMENTS.tokenStreamFactory();
+      parser = factory.createReusedParser(context);
+      context.assignParser(parser);
+      parser.owner = spares;
+    }
+    spares.first = parser.nextSpare;
+    parser.begin(text, start, end);
+    return parser;
+  }
+
+  private void begin(byte[] text, int start, int end) {
+    nextSpare = null;
+    mayBeKept = end - start <= LONGEST_TEXT_BYTES;
+    _closed = false;
+    _inputBuffer = text;
+    _inputPtr = start;
+    _inputEnd = end;
+    _currInputProcessed = -start;
+    _currInputRow = 1;
+    _currInputRowStart = start;
+    _tokenCount = 0;
+    _lastClearedToken = null;
+  }
+
+  /** Jackson calls this at the end of the text. */
+  @Override
+  public void close() {
+    mayBeKept &= _inputPtr == _inputEnd && _streamReadContext.inRoot() && !_tokenIncomplete;
+    _inputPtr = Math.max(_inputPtr, _inputEnd);
+    _currToken = null;
+    _closed = true;
+  }
+
+  public void release() {
+    if (_closed && mayBeKept) {
+      _inputBuffer = NO_TEXT;
+      assignCurrentValue(null);
+      nextSpare = owner.first;
+      owner.first = this;
+    } else {
+      _closed = false;
+      super.close();
+    }
+  }
+
+  /** A user's deserializer may work with the parser's own context, and leave something in it. */
+  @Override
+  public ObjectReadContext objectReadContext() {
+    mayBeKept = false;
+    return super.objectReadContext();
+  }
+
+  @Override
+  public <T> T readValueAs(Class<T> type) {
+    return objectReadContext().readValue(this, type);
+  }
+
+  @Override
+  public <T> T readValueAs(TypeReference<T> type) {
+    return objectReadContext().readValue(this, type);
+  }
+
+  @Override
+  @SuppressWarnings("TypeParameterUnusedInFormals")
+  public <T> T readValueAs(ResolvedType type) {
+    return objectReadContext().readValue(this, type);
+  }
+
+  @Override
+  @SuppressWarnings("TypeParameterUnusedInFormals")
+  public <T extends TreeNode> T readValueAsTree() {
+    return objectReadContext().readTree(this);
+  }
+}
