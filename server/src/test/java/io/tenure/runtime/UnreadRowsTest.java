@@ -106,6 +106,17 @@ class UnreadRowsTest {
 
   public record Bare(@JsonValue @JsonIgnoreProperties("text") List<Note> list) {}
 
+  public static final class Emptied {
+    public List<Note> list = new ArrayList<>();
+
+    static Emptied of(List<Note> rows) {
+      var emptied = new Emptied();
+      rows.clear();
+      emptied.list = rows;
+      return emptied;
+    }
+  }
+
   static Stream<Use> uses() {
     return Stream.of(
         (list, _) -> list,
@@ -130,6 +141,7 @@ class UnreadRowsTest {
         (list, map) -> List.of(Collections.unmodifiableList(list), list, readOnly(map), map),
         (list, map) -> List.of(Json.of(list), Json.of(map)),
         (list, _) -> Collections.nCopies(1_000_000, list),
+        (list, _) -> Emptied.of(list),
         Ignoring::new,
         Typed::new,
         (list, _) -> new Printed(list, list),
@@ -243,6 +255,19 @@ class UnreadRowsTest {
     }
   }
 
+  public sealed interface Step {}
+
+  public enum Move implements Step {
+    LEFT {
+      @Override
+      public String toString() {
+        return "to the left";
+      }
+    }
+  }
+
+  public record Say(Map<String, Optional<Move>> words) implements Step {}
+
   public record Tree(List<Tree> children) {}
 
   public record Old(String name) {}
@@ -255,6 +280,15 @@ class UnreadRowsTest {
     private final DurableLog<Computed> computed = log("computed", Computed.class, 9);
     private final DurableLog<Defaulted> names = log("names", Defaulted.class, 9);
     private final DurableLog<Tree> trees = log("trees", Tree.class, 9);
+    private final DurableLog<Step> steps = log("steps", Step.class, 9);
+
+    public List<Step> walk() {
+      steps.append(Move.LEFT);
+      steps.append(new Say(Map.of("go", Optional.of(Move.LEFT))));
+      List<Step> rows = steps.last(9);
+      seen = rows;
+      return rows;
+    }
 
     public List<Object> show() {
       secrets.append(new Secret("ada", "hidden"));
@@ -290,6 +324,13 @@ class UnreadRowsTest {
         .isEqualTo(
             "[[{'name':'ada'}],[{'password':'***'}],[{'name':'ada','length':3}],[{'name':'nobody'}],"
                 + "[{'children':[{'children':[]}]}]]");
+  }
+
+  @Test
+  void variantsAndConstants_haveTheirUsualNames_thoughNotDecoded() {
+    assertThat(TestObject.of(Shaped.class).call("walk"))
+        .isEqualTo("['to the left',{'@type':'Say','words':{'go':'to the left'}}]");
+    assertThat(((Unread) seen).isDecoded()).isFalse();
   }
 
   @Test

@@ -40,6 +40,7 @@ record KotlinType(boolean allowsNull, List<KotlinType> arguments) {
   /** In a class of the user's, the type arguments need not be those of the elements. */
   private static boolean isStandard(Object value) {
     return ClassUtil.isJDKClass(value.getClass())
+        || value instanceof Unread
         || KotlinClasses.isStandardCollection(value.getClass());
   }
 

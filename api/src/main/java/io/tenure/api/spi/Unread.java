@@ -19,6 +19,9 @@ public interface Unread {
   /** Whether {@link #decoded} has been called. If not, it has just the rows that were read. */
   boolean isDecoded();
 
-  /** Writes the JSON that the decoded collection would have, in a place without annotations. */
-  void writeTo(JsonGenerator out, SerializationContext context);
+  /**
+   * Writes the JSON that the decoded collection would have, in a place without annotations. It
+   * returns false instead if it {@link #isDecoded}.
+   */
+  boolean tryToWrite(JsonGenerator out, SerializationContext context);
 }

@@ -79,9 +79,7 @@ final class UnreadWriters extends ValueSerializerModifier {
     @Override
     public void serialize(Object value, JsonGenerator out, SerializationContext context) {
       var unread = (Unread) value;
-      if (isPlain && !unread.isDecoded() && writesPlainBytes(out)) {
-        unread.writeTo(out, context);
-      } else {
+      if (!isPlain || !writesPlainBytes(out) || !unread.tryToWrite(out, context)) {
         _delegatee.serialize(unread.decoded(), out, context);
       }
     }

@@ -57,14 +57,18 @@ final class UnreadList<E> extends AbstractList<E> implements Unread, RandomAcces
   }
 
   @Override
-  public void writeTo(JsonGenerator out, SerializationContext context) {
+  public boolean tryToWrite(JsonGenerator out, SerializationContext context) {
     UnreadRows<E> rest = unread;
+    if (rest == null) {
+      return false;
+    }
     var writer = new RowWriter(out, context);
     out.writeStartArray();
     for (int row = 0; row < rest.rows.size(); row++) {
       rest.write(row, writer);
     }
     out.writeEndArray();
+    return true;
   }
 
   @Override

@@ -60,8 +60,11 @@ final class UnreadMap<V> extends AbstractMap<String, V>
   }
 
   @Override
-  public void writeTo(JsonGenerator out, SerializationContext context) {
+  public boolean tryToWrite(JsonGenerator out, SerializationContext context) {
     UnreadRows<V> rest = unread;
+    if (rest == null) {
+      return false;
+    }
     var writer = new RowWriter(out, context);
     out.writeStartObject();
     for (int row = 0; row < rest.rows.size(); row++) {
@@ -69,6 +72,7 @@ final class UnreadMap<V> extends AbstractMap<String, V>
       rest.write(row, writer);
     }
     out.writeEndObject();
+    return true;
   }
 
   @Override

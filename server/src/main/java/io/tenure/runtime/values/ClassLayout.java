@@ -66,8 +66,9 @@ sealed interface ClassLayout
     return KNOWN.get(type);
   }
 
+  /** Unread rows count as the collection for which they stand. */
   static boolean isOfJdk(Class<?> type) {
-    return ClassFiles.isOfJdk(type);
+    return ClassFiles.isOfJdk(type) || Unread.class.isAssignableFrom(type);
   }
 
   /** The instance fields that the user's classes declare, those of superclasses first. */
