@@ -3,7 +3,7 @@
 ## The problem
 
 In a profile of `peak`, the turn with its JSON took 11.5 µs of a request's 162, and [its budget](new-data-path.md) is 5. About 3 of those went into making objects of a history's or a snapshot's rows, only for Jackson to take them apart again.
-Nearly 1.5 went into making and closing parsers and generators.
+Over 1 went into making and closing parsers and generators.
 
 ## How a row gets into the result
 
@@ -27,7 +27,7 @@ So views, sharing and storing keep their one set of rules. `GeneratedRowsTest` c
 
 ## What each change gained
 
-The times are the best of many rounds of 500 turns on a real `Turn` and `StateCache`, on ZGC. **The machine was busy, and about three times as slow as a quiet one,** so only the ratios mean anything, and those only to a fifth. The bytes are exact.
+The times are the best of many rounds of 500 turns on a real `Turn` and `StateCache`, on ZGC. **The machine was busy, and far slower than a quiet one,** so only the ratios mean anything, and those only to a fifth. The bytes are exact.
 Texts have 180 bytes, and reads have 20 rows. An item of the feed has a UUID, an `Instant`, an enum, a text and a list.
 
 | Turn | ns before | ns with all changes | Garbage before, B | With unread rows alone | With all changes |
