@@ -8,6 +8,7 @@ import io.tenure.api.DurableObject;
 import io.tenure.api.Range;
 import io.tenure.api.spi.ClassFiles;
 import io.tenure.api.spi.KotlinClasses;
+import io.tenure.api.spi.Unread;
 import java.io.Externalizable;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -65,8 +66,9 @@ sealed interface ClassLayout
     return KNOWN.get(type);
   }
 
+  /** Unread rows count as the collection for which they stand. */
   static boolean isOfJdk(Class<?> type) {
-    return ClassFiles.isOfJdk(type);
+    return ClassFiles.isOfJdk(type) || Unread.class.isAssignableFrom(type);
   }
 
   /** The instance fields that the user's classes declare, those of superclasses first. */
@@ -89,6 +91,9 @@ sealed interface ClassLayout
     } else if (Enum.class.isAssignableFrom(type)) {
       // A constant with a body has a class of its own.
       return new Constants(type.isEnum() ? type : type.getSuperclass());
+    } else if (Unread.class.isAssignableFrom(type)) {
+      Container container = Map.class.isAssignableFrom(type) ? Container.MAP : Container.LIST;
+      return new Contained(container, null, /* hasIdentity= */ true, /* mayBeView= */ true);
     } else if (KotlinClasses.isStandardCollection(type)) {
       return inspectKotlinCollection(type);
     } else if (type.isHidden() || type.isAnonymousClass()) {
