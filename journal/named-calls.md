@@ -21,6 +21,8 @@ A second use of a name fails the whole transaction, and not only the turn that m
 
 Neither refusal gives an alarm new keys. At first both did, as a throw does, and an unchanged program whose second call lacked a name then paid its first in every attempt.
 
+A refusal in an independent callee was at first an ordinary failure to its caller, so an alarm threw it and paid again. Under saved work the callee now stays half done, and its reply makes the refusal the caller's own. A flag that only kept the alarm's keys was the other option, but the callee's recorded failure would then outlast the deploy that mends it.
+
 ## A hook that throws
 
 A hook keeps its keys, so it got the same rejection for ever. Making the call again is wrong if a fallback was paid. Earlier rules looked only at the present run, and guessed from equal callees whether a later call had undone an earlier one. Both [paid wrongly](bugs/hook-never-gets-past-an-audited-rejection.md). An attempt that does not reach a fallback which an earlier one has paid cannot know of it, so the root now saves which calls have followed which failures.

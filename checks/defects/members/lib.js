@@ -20,7 +20,7 @@ module.exports.added = ({ kotlin, type, make, text, mustOpen }) => lib.check(asy
   const { a } = await lib.Cluster.start(lib.THREE_NODES, { tree, apps: first, flags: ['--accept-unsigned-deploys', '--warm-up=false'] });
   await must(write(a, 'box/stored/put'));
   const refusal = await lib.deploy(a, ...second).then(() => '', failure => `${failure.stdout}${failure.stderr}`);
-  if (refusal && !/@WhenAbsent|migration/.test(refusal)) throw new Error(refusal);
+  if (refusal && !/@WhenAbsent|migration|\.migrate\(/.test(refusal)) throw new Error(refusal);
   if (refusal && mustOpen) lib.defect(`the deploy is refused: ${refusal}`);
   if (refusal) return `the deploy is refused: ${refusal}`;
   await must(write(a, 'box/fresh/put'));

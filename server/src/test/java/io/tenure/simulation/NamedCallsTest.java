@@ -92,6 +92,21 @@ class NamedCallsTest {
     assertThat(tellers.notesOf("x")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"twice apart", "without names apart", "caught two calls away"})
+  void anIndependentCalleeIsRefusedAfterACharge_noSavedWorkChargesAgain(String way) {
+    int charges = 0;
+    for (String turn : List.of("message", "alarm")) {
+      tellers.bench.call("teller/x", "begin", Map.of("turn", turn, "way", way));
+      tellers.runAgain(turn, way, 20_000);
+      tellers.bench.restartHosts();
+      tellers.runAgain(turn, way, 60_000);
+
+      assertThat(tellers.notesOf("card")).as(turn).hasSize(++charges);
+      assertThat(tellers.notesOf("x")).as(turn).noneMatch(it -> it.startsWith("done"));
+    }
+  }
+
   /** Returns what the card had noted before the retry. */
   private List<String> stallAndRetry(String turn, String way) {
     tellers.beginAndStall(turn, way);

@@ -106,6 +106,10 @@ public final class Teller extends DurableObject {
               + at("book").independently().call(Teller::note, "paid at " + now());
       case "twice" -> charge("one") + attempt(() -> charge("two"));
       case "twice in a callee" -> attempt(() -> at("deputy").call(Teller::act, "twice"));
+      case "twice apart" -> apart("deputy", "job").call(Teller::act, "twice");
+      case "without names apart" -> apart("deputy", "job").call(Teller::act, "without names");
+      case "caught two calls away" ->
+          attempt(() -> apart("agent", "errand").call(Teller::act, "twice apart"));
       case "callee twice" -> act("callee") + attempt(() -> act("callee"));
       default -> throw new IllegalArgumentException(way);
     };

@@ -112,9 +112,17 @@ final class CallAdmission {
    */
   Outcome endWith(String reason) {
     warn(reason);
-    return unnamed == null
+    return unnamed == null && !passesOnRefusals()
         ? new Outcome.Failed(reason)
         : new Outcome.Unavailable(reason, /* hasCalledOut= */ true);
+  }
+
+  /**
+   * An independent callee of saved work stays half done after a refusal, so that mended code can
+   * finish it. Its caller ends too: an alarm that threw the failure would get new keys.
+   */
+  boolean passesOnRefusals() {
+    return request.isSavedWork() && request.call.getOrigin().getIsIndependent();
   }
 
   /** The keys of the failed calls to make again, for a run of these calls that has thrown. */

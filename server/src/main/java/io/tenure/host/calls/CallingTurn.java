@@ -204,6 +204,13 @@ public final class CallingTurn {
     return isOpen() && !transaction.getProgress().getRefusal().isEmpty();
   }
 
+  /** Empty unless such a call also ends the turn that has called this one independently. */
+  public String refusalForCaller() {
+    return breaksRuleOfNames() && admission.passesOnRefusals()
+        ? transaction.getProgress().getRefusal()
+        : "";
+  }
+
   /** Whether a callee has refused one of the attempt's keys as expired. */
   public boolean hasOutlivedKey() {
     return hasOutlivedKey;

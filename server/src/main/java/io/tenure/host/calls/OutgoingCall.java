@@ -238,6 +238,9 @@ final class OutgoingCall {
     if (origin.hasTransaction() && reply.getStatus() == Status.EXPIRED) {
       after.addLocked(wanted.callee());
     }
+    if (!reply.getRefusalOfNames().isEmpty()) {
+      after.setRefusal(reply.getRefusalOfNames());
+    }
     boolean mayBeRecorded =
         origin.hasTransaction()
             ? reply.getIsRepeat()

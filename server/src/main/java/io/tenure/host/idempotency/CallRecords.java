@@ -83,6 +83,7 @@ public final class CallRecords {
     boolean isFirstAnswer = reply.getStatus() != Status.KEY_REUSED;
     return reply
         .setIsRepeat(request.call.hasOrigin())
+        .setRefusalOfNames(first.getRefusalOfNames())
         .setHasOutlivedKey(isFirstAnswer && first.getHasOutlivedKey())
         .setMayHaveChangedOthers(isFirstAnswer && first.getMayHaveChangedOthers());
   }
@@ -97,6 +98,7 @@ public final class CallRecords {
             .setValue(reply.getValue())
             .setUnknownTokenHash(request.call.getUnknownTokenHash())
             .setHasOutlivedKey(reply.getHasOutlivedKey())
+            .setRefusalOfNames(reply.getRefusalOfNames())
             .setRecordedMillis(wallMillis);
     ObjectOrigin origin = request.call.getOrigin();
     if (origin.hasCallNumber()) {

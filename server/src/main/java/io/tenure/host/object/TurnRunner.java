@@ -760,6 +760,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     request.work.record(request, activation, turn, outcome, reply);
     if (request.calls() != null) {
       request.calls().record(turn, outcome);
+      reply.setRefusalOfNames(request.calls().refusalForCaller());
       reply.setHasOutlivedKey(
           outcome instanceof Outcome.Failed && request.calls().hasOutlivedKey());
     }
