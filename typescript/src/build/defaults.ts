@@ -52,7 +52,7 @@ export function requireAttachedDefaults(file: ts.SourceFile): void {
 
 function taggedDeclarationOf(member: ts.Symbol) {
   const declaration = member.declarations?.find((each) => each.pos >= 0 && tagBefore(each));
-  if (!declaration) {
+  if (!declaration || isRetyped(member)) {
     return undefined;
   }
   const text = tagBefore(declaration)![1]!.trim();
@@ -71,6 +71,22 @@ function taggedDeclarationOf(member: ts.Symbol) {
       'the rest of the line after @ifAbsent must be JSON, such as 0, "new" or [], or else undefined',
     );
   }
+}
+
+/** What the compiler notes of a mapped type's member. It has no public way to ask for that. */
+interface MappedMember extends ts.Symbol {
+  links?: { mappedType?: { declaration: ts.MappedTypeNode }; syntheticOrigin?: ts.Symbol };
+}
+
+/** A mapped type that takes only the keys of another, and no `T[K]`, holds other values under them. */
+function isRetyped({ links }: MappedMember): boolean {
+  const looksUp = (node: ts.Node): boolean =>
+    ts.isIndexedAccessTypeNode(node) || Boolean(node.forEachChild(looksUp));
+  const template = links?.mappedType?.declaration.type;
+  return Boolean(
+    (template && !looksUp(template)) ||
+    (links?.syntheticOrigin && isRetyped(links.syntheticOrigin)),
+  );
 }
 
 function tagBefore(node: ts.Node): RegExpExecArray | undefined {

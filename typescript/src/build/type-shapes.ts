@@ -74,7 +74,14 @@ export class ShapeTable {
     } else if (type.flags & ts.TypeFlags.Never) {
       return { kind: "union", options: [] };
     } else if (type.isStringLiteral()) {
-      return { kind: "constant", scalar: "string", stored: type.value, name: type.value };
+      const label = nameInEnum(type);
+      return {
+        kind: "constant",
+        scalar: "string",
+        stored: type.value,
+        name: type.value,
+        ...(label && { label }),
+      };
     } else if (type.isNumberLiteral()) {
       return this.#ofNumber(type);
     } else if (type.flags & ts.TypeFlags.BooleanLiteral) {
@@ -108,10 +115,7 @@ export class ShapeTable {
 
   #ofNumber(type: ts.NumberLiteralType): Shape {
     const stored = String(type.value);
-    const symbol = type.getSymbol();
-    // The type of an enum's only constant is the enum itself.
-    const name = [...(symbol?.exports?.values() ?? [])][0]?.name ?? symbol?.name ?? stored;
-    return { kind: "constant", scalar: "number", stored, name };
+    return { kind: "constant", scalar: "number", stored, name: nameInEnum(type) ?? stored };
   }
 
   /** A numeric enum takes any number, such as a combination of flags. A choice of its members does not. */
@@ -213,4 +217,10 @@ export class ShapeTable {
     const shape = this.#refer([type, this.checker.getUndefinedType()]);
     return { shape, ifAbsent: "DECLARED", isOptional, ...(initial !== "undefined" && { initial }) };
   }
+}
+
+function nameInEnum(type: ts.LiteralType): string | undefined {
+  const symbol = type.getSymbol();
+  // The type of an enum's only constant is the enum itself.
+  return [...(symbol?.exports?.values() ?? [])][0]?.name ?? symbol?.name;
 }

@@ -8,7 +8,13 @@
 export type Shape =
   | { kind: "any" }
   | { kind: "scalar"; name: Scalar }
-  | { kind: "constant"; scalar: "string" | "number" | "boolean"; stored: string; name: string }
+  | {
+      kind: "constant";
+      scalar: "string" | "number" | "boolean";
+      stored: string;
+      name: string;
+      label?: string;
+    }
   | UnionShape
   | ContainerShape
   | StructShape;

@@ -17,6 +17,19 @@ enum Swapped {
   A,
 }
 
+enum Texts {
+  A = "a",
+  B = "b",
+}
+enum RenamedTexts {
+  A = "a",
+  C = "b",
+}
+enum SwappedTexts {
+  A = "b",
+  B = "a",
+}
+
 type Tree<T> = { parts: Tree<T>[] } | { leaf: T };
 
 export class Before extends DurableObject {
@@ -49,6 +62,11 @@ export class Before extends DurableObject {
   #longerTuple = this.map<[string]>("longerTuple");
   #removedNumber = this.map<Three>("removedNumber");
   #renumbered = this.map<Two>("renumbered");
+  #relabelled = this.map<Texts>("relabelled");
+  #swappedTexts = this.map<Texts>("swappedTexts");
+  #movedIntoVariant = this.map<{ a?: 1; in: { k: "x" } | { k: "y" } }>("movedIntoVariant");
+  #sameVariants =
+    this.map<({ a: string } | { b: string; a?: 1 } | { c: string })[]>("sameVariants");
 }
 
 export class After extends DurableObject {
@@ -81,4 +99,9 @@ export class After extends DurableObject {
   #longerTuple = this.map<[string, number]>("longerTuple");
   #removedNumber = this.map<Two>("removedNumber");
   #renumbered = this.map<Swapped>("renumbered");
+  #relabelled = this.map<RenamedTexts>("relabelled");
+  #swappedTexts = this.map<SwappedTexts>("swappedTexts");
+  #movedIntoVariant = this.map<{ in: { k: "x" } | { k: "y"; a?: 1 } }>("movedIntoVariant");
+  #sameVariants =
+    this.map<({ a: string } | { b: string; a?: 1 } | { c: string; d?: 1 })[]>("sameVariants");
 }

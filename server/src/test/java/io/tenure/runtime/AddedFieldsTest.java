@@ -394,6 +394,8 @@ class AddedFieldsTest {
 
   record Limited(String id, long width, @WhenAbsent("7") int size, int uses) {}
 
+  record Signed(String id, long width, @WhenAbsent("-0.0") double slope) {}
+
   record Misdeclared(String id, long width, @WhenAbsent("guest") String role) {}
 
   record RenamedAndDeclared(String id, @WhenAbsent("7") long breadth) {}
@@ -504,6 +506,8 @@ class AddedFieldsTest {
                         new Earlier("b", 1)));
     assertThat(List.of(readAs(Limited.class), receiveAs(Limited.class)))
         .containsOnly(new Limited("a", 4, 7, 0));
+    assertThat(List.of(readAs(Signed.class), receiveAs(Signed.class)))
+        .containsOnly(new Signed("a", 4, -0.0));
   }
 
   @Test

@@ -44,6 +44,15 @@ public final class TestObject {
     return run(method, body(json));
   }
 
+  /** Runs a method of another class on this object's state. */
+  public Outcome runAs(Class<?> type, String method, String json) {
+    TestObject other = of(type);
+    other.state = state;
+    Outcome outcome = other.run(method, json);
+    state = other.state;
+    return outcome;
+  }
+
   /** The last turn's reads by key, each of which is a round trip if nothing is in memory. */
   public int fetches() {
     return state.fetches;

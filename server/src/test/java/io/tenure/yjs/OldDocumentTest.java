@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
+import io.tenure.api.Cell;
+import io.tenure.api.DurableObject;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TestObject;
 import io.tenure.yjs.UpdateReader.Deletion;
@@ -93,6 +95,34 @@ class OldDocumentTest {
             download(() -> {}),
             it -> letters[0] += it.content() instanceof Content.Text ? it.end() - it.start() : 0);
     assertThat(letters[0]).isEqualTo(45_000);
+  }
+
+  /** Stores the outline as a release did that filed no deletions. */
+  public static final class Unfiled extends DurableObject {
+    private final Cell<byte[]> outline = cell("outline", new byte[0]);
+
+    public void store(byte[] bytes) {
+      outline.set(bytes);
+    }
+
+    public boolean isSmall() {
+      return outline.get().length < 1000;
+    }
+  }
+
+  @Test
+  void storedOutlineHasTooManyDeletions_theLastPageHasThemAll_andALaterEditFilesThem() {
+    expected.add(Updates.everyOtherDeleted(1, 150_000));
+    String outline = base64(ByteString.copyFrom(Yjs.outlineOf(expected)));
+    room.runAs(Unfiled.class, "store", "{'bytes':%s}".formatted(outline));
+    assertThat(room.runAs(Unfiled.class, "isSmall", "")).isEqualTo(TestObject.returned("false"));
+    assertThat(page(0).next()).isNull();
+    assertThat(download(() -> {}).equals(expected.since(new StateVector()))).isTrue();
+
+    send(Updates.everyOtherDeleted(2, 150_000));
+
+    assertThat(room.runAs(Unfiled.class, "isSmall", "")).isEqualTo(TestObject.returned("true"));
+    assertThat(download(() -> {}).equals(expected.since(new StateVector()))).isTrue();
   }
 
   /** A few ranges are long, and so cross the borders of blocks. */

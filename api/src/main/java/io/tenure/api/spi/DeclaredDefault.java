@@ -1,9 +1,12 @@
 package io.tenure.api.spi;
 
 import io.tenure.api.WhenAbsent;
+import java.io.StringWriter;
 import java.lang.reflect.Field;
 import java.lang.reflect.Type;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
 import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.ObjectReader;
 
@@ -29,6 +32,18 @@ public final class DeclaredDefault {
   }
 
   static String jsonOf(Field field) {
-    return TEXTS.readTree(field.getAnnotation(WhenAbsent.class).value()).toString();
+    var json = new StringWriter();
+    try (JsonParser in = TEXTS.createParser(field.getAnnotation(WhenAbsent.class).value());
+        JsonGenerator out = JsonMapping.VALUES.createGenerator(json)) {
+      while (in.nextToken() != null) {
+        if (in.currentToken().isNumeric()) {
+          // A BigDecimal would lose the sign of -0.0.
+          out.writeNumber(in.getString());
+        } else {
+          out.copyCurrentEvent(in);
+        }
+      }
+    }
+    return json.toString();
   }
 }

@@ -169,7 +169,7 @@ final class Comparison {
 
   /** A number keeps its meaning if it gains or loses a name, but not if it gets another. */
   private static boolean isSameValue(Shape before, Shape now) {
-    if (before instanceof Constant(var scalar, var stored, var name)) {
+    if (before instanceof Constant(var scalar, var stored, var name, _)) {
       return now.equals(new Scalar(scalar))
           || (now instanceof Constant other
               && other.scalar().equals(scalar)

@@ -3,6 +3,7 @@ package io.tenure.runtime.shapes;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.tenure.runtime.shapes.Doubt.Remedy;
+import io.tenure.runtime.shapes.Shape.Constant;
 import io.tenure.runtime.shapes.Shape.Container;
 import io.tenure.runtime.shapes.Shape.IfAbsent;
 import io.tenure.runtime.shapes.Shape.Struct;
@@ -159,13 +160,54 @@ final class MovedMembers {
     return some.keySet().stream().filter(others::containsKey).sorted();
   }
 
-  /** An option of a union is followed only if no other is of its kind, as beside a null. */
+  /** A container in a union is followed only if no other is of its kind, as beside a null. */
   private Stream<Part> partsAt(int from, int to) {
     var before = Comparison.optionsOf(written, from).stream().collect(groupingBy(Shape::getClass));
     var now = Comparison.optionsOf(read, to).stream().collect(groupingBy(Shape::getClass));
-    return Stream.of(Struct.class, Variants.class, Container.class)
-        .filter(kind -> before.getOrDefault(kind, List.of()).size() == 1)
-        .filter(kind -> now.getOrDefault(kind, List.of()).size() == 1)
-        .map(kind -> new Part(before.get(kind).getFirst(), now.get(kind).getFirst()));
+    return Stream.concat(
+        pairsOf(structsIn(before), structsIn(now)),
+        Stream.of(Variants.class, Container.class)
+            .filter(kind -> before.getOrDefault(kind, List.of()).size() == 1)
+            .filter(kind -> now.getOrDefault(kind, List.of()).size() == 1)
+            .map(kind -> new Part(before.get(kind).getFirst(), now.get(kind).getFirst())));
+  }
+
+  private static List<Struct> structsIn(Map<? extends Class<?>, List<Shape>> byKind) {
+    return byKind.getOrDefault(Struct.class, List.of()).stream().map(Struct.class::cast).toList();
+  }
+
+  /** An object variant goes on as the one with its tags that has the most similar members. */
+  private Stream<Part> pairsOf(List<Struct> before, List<Struct> now) {
+    boolean isAlone = before.size() == 1 && now.size() == 1;
+    return before.stream()
+        .flatMap(
+            old ->
+                closestTo(
+                    old,
+                    isAlone ? now : now.stream().filter(it -> !haveOtherTags(old, it)).toList())
+                    .map(it -> new Part(old, it))
+                    .stream());
+  }
+
+  /** Empty if several are as close, since a wrong pair would show changes that nobody made. */
+  private static Optional<Struct> closestTo(Struct old, List<Struct> rivals) {
+    return rivals.stream().collect(groupingBy(it -> differingMembers(old, it))).entrySet().stream()
+        .min(Map.Entry.comparingByKey())
+        .filter(it -> it.getValue().size() == 1)
+        .map(it -> it.getValue().getFirst());
+  }
+
+  private boolean haveOtherTags(Struct before, Struct now) {
+    return shared(before.members(), now.members())
+        .anyMatch(
+            name ->
+                written.get(before.members().get(name).shape()) instanceof Constant one
+                    && read.get(now.members().get(name).shape()) instanceof Constant other
+                    && !one.stored().equals(other.stored()));
+  }
+
+  private static long differingMembers(Struct before, Struct now) {
+    long common = shared(before.members(), now.members()).count();
+    return before.members().size() - 2 * common + now.members().size();
   }
 }

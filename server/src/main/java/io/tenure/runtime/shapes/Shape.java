@@ -1,5 +1,6 @@
 package io.tenure.runtime.shapes;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
@@ -38,8 +39,14 @@ public sealed interface Shape {
    *
    * @param stored the text of what is stored
    * @param name what the code calls it. That differs if an enum is stored as numbers
+   * @param label its name in a TypeScript enum of texts, which may change freely. Null for others
    */
-  record Constant(String scalar, String stored, String name) implements Shape {}
+  record Constant(
+      String scalar,
+      String stored,
+      String name,
+      @JsonInclude(JsonInclude.Include.NON_NULL) String label)
+      implements Shape {}
 
   /** A value of any of these shapes, with nothing stored that says which. */
   record Union(List<Integer> options) implements Shape {}

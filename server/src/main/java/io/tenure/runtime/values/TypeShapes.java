@@ -135,7 +135,9 @@ public final class TypeShapes {
             .sorted()
             .toList();
     return new Shape.Union(
-        names.stream().map(name -> add(new Shape.Constant("enum", name, name))).toList());
+        names.stream()
+            .map(name -> add(new Shape.Constant("enum", name, name, /* label= */ null)))
+            .toList());
   }
 
   private Shape variantsOf(DeclaredType type) {

@@ -626,15 +626,15 @@ class YjsSocketTest {
 
     clients.remove(visitor);
     loseEvents();
-    node.forger = reply -> reply.toBuilder().setLastDeletedEvent(0).build();
+    // Not even a gap in the events' numbers may show the deletion, so that only the page does.
+    node.forger = reply -> reply.toBuilder().setLastDeletedEvent(0).setLastEvent(0).build();
     deleteRoom();
     synced().send(UPDATE, typing(2, 0, newLetters, 0));
     pass(500);
     clients.add(visitor);
     pass(200);
 
-    // The deletion has taken an event's number, and that gap has the client begin again.
-    assertThat(visitor.heard()).containsExactly("close 1013");
+    assertThat(visitor.heard()).containsExactly("close 4404");
   }
 
   @Test

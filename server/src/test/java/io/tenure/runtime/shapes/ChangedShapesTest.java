@@ -40,6 +40,8 @@ class ChangedShapesTest {
         "removedText",
         "removedVariant",
         "madeJson",
+        "relabelled",
+        "sameVariants",
         "recursive"
       })
   void changeIsCertain_thereIsNoObjection(String field) {
@@ -66,6 +68,8 @@ class ChangedShapesTest {
           retypedRecursive   | leaf' was stored as string
           longerTuple        | now needs 2 elements
           removedNumber      | has stored C as 2
+          swappedTexts       | has stored A as a
+          movedIntoVariant   | has lost 'a' in one part and gained 'a' in another
           renumbered         | has stored A as 0
           """)
   void changeIsNotCertain_theObjectionSaysWhatHasChanged(String field, String words) {
