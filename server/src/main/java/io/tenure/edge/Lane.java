@@ -117,7 +117,8 @@ public final class Lane implements Receiver {
         (result, reply, _) -> {
           ended.run();
           readers.getFirst().accept(result);
-          for (Consumer<Result> other : readers.subList(1, readers.size())) {
+          for (int i = 1; i < readers.size(); i++) {
+Consumer<Result> other = readers.get(i);
             if (reply != null && reply.getHasRandomId()) {
               send(read, other);
             } else {

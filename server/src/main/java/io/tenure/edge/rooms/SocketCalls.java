@@ -261,8 +261,13 @@ final class SocketCalls {
     }
 
     void sendFor(List<SocketCall> readers, Runnable ended) {
-      readers.forEach(reader -> reader.seat.gatheringRead = null);
-      readers.stream().skip(1).forEach(reader -> reader.seat.carriedRead = reader);
+      for (int i = 0; i < readers.size(); i++) {
+        SocketCall reader = readers.get(i);
+        reader.seat.gatheringRead = null;
+        if (i > 0) {
+          reader.seat.carriedRead = reader;
+        }
+      }
       sharers = readers;
       onAnswer = ended;
       send(Priority.NEW_WORK);

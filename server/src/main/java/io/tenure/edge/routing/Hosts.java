@@ -66,26 +66,53 @@ public final class Hosts {
   }
 
   /** An attempt, or the subscription that one has started. */
-  public record Sent(
-      long id, Hint route, long sentNanos, Listener listener, Map<Long, Sent> among) {
+  public static final class Sent {
+    private final long id;
+    private final Hint route;
+    private final long sentNanos;
+    private final Listener listener;
+    private final SentTable among;
+
+    // These three belong to that table.
+    Sent nextInSlot;
+    Sent older;
+    Sent newer;
+
+    Sent(long id, Hint route, long sentNanos, Listener listener, SentTable among) {
+      this.id = id;
+      this.route = route;
+      this.sentNanos = sentNanos;
+      this.listener = listener;
+      this.among = among;
+    }
+
+    public long id() {
+      return id;
+    }
+
+    public Hint route() {
+      return route;
+    }
+
     public void forget() {
-      among.remove(id);
+      among.remove(this);
     }
 
     private void lose(boolean blameRoute) {
-      if (among.remove(id) != null) {
+      if (among.remove(this)) {
         listener.lost(blameRoute);
       }
     }
   }
 
   private record Peer(
+      Address address,
       HostFailureDetector pulse,
       HostClock clock,
-      Map<Long, Sent> attempts,
-      Map<Long, Sent> subscriptions) {
+      SentTable attempts,
+      SentTable subscriptions) {
     Stream<Sent> all() {
-      return Stream.concat(attempts.values().stream(), subscriptions.values().stream());
+      return Stream.concat(attempts.stream(), subscriptions.stream());
     }
   }
 
@@ -125,8 +152,11 @@ public final class Hosts {
 
   /** A host that this node's map lacks has left, has joined unheard of, or was made up. */
   boolean isCutOff(String host) {
-    return context.layout().node(host).isEmpty()
-        || peerOf(host).pulse().downForNanos(context.nanoTime()) > CUT_OFF_NANOS;
+    if (context.layout().node(host).isEmpty()) {
+      return true;
+    }
+    HostFailureDetector pulse = peerOf(host).pulse();
+    return pulse.isDown() && pulse.downForNanos(context.nanoTime()) > CUT_OFF_NANOS;
   }
 
   /**
@@ -140,22 +170,23 @@ public final class Hosts {
     }
   }
 
+  /** The call must have the time at which it is sent. */
   public Sent send(Hint route, Call.Builder call, Listener listener) {
     budget = Math.min(MAX_BUDGET, budget + 1);
     Peer peer = peerOf(route.host());
-    var sent = track(nextId++, route, listener, peer.attempts());
+    var sent = track(nextId++, route, call.getSentNanos(), listener, peer.attempts());
     peer.clock().stamp(call);
-    context.outbox().send(Address.host(route.host()), call.setId(sent.id()).build());
+    context.outbox().send(peer.address(), call.setId(sent.id()).build());
     return sent;
   }
 
   public Sent subscribed(long id, Hint route, Listener listener) {
-    return track(id, route, listener, peerOf(route.host()).subscriptions());
+    return track(id, route, context.nanoTime(), listener, peerOf(route.host()).subscriptions());
   }
 
-  private Sent track(long id, Hint route, Listener listener, Map<Long, Sent> among) {
-    var sent = new Sent(id, route, context.nanoTime(), listener, among);
-    among.put(id, sent);
+  private static Sent track(long id, Hint route, long nowNanos, Listener listener, SentTable among) {
+    var sent = new Sent(id, route, nowNanos, listener, among);
+    among.add(sent);
     return sent;
   }
 
@@ -174,43 +205,60 @@ public final class Hosts {
 
   public void receive(String host, Message message) {
     Peer peer = peerOf(host);
-    peer.pulse().heard(context.nanoTime());
-    if (message instanceof Reply reply) {
-      peer.pulse().saidStopping(reply.getHostIsStopping());
-    }
+    long nowNanos = context.nanoTime();
+    peer.pulse().heard(nowNanos);
     switch (message) {
-      case Reply reply when peer.attempts().containsKey(reply.getId()) -> replied(peer, reply);
-      case Events events when peer.subscriptions().containsKey(events.getSubscription()) ->
-          peer.subscriptions().get(events.getSubscription()).listener().events(events);
-      case PresenceView view when peer.subscriptions().containsKey(view.getSubscription()) ->
-          peer.subscriptions().get(view.getSubscription()).listener().view(view);
-      case Unsubscribe end when peer.subscriptions().containsKey(end.getSubscription()) ->
-          peer.subscriptions().get(end.getSubscription()).lose(false);
-      // It has ended before the reply that starts it got through the output gate.
-      case Unsubscribe end when peer.attempts().containsKey(end.getSubscription()) ->
-          peer.attempts().get(end.getSubscription()).lose(false);
-      // A subscription that we had given up on has started after all.
-      case Reply reply when reply.getSubscribed() -> unsubscribe(host, reply.getId());
-      case Reply reply when overdue.containsKey(reply.getId()) -> repliedLate(host, reply);
-      case Events events -> unsubscribe(host, events.getSubscription());
+      case Reply reply -> replied(peer, reply, nowNanos);
+      case Events events -> {
+        Sent subscription = peer.subscriptions().get(events.getSubscription());
+        if (subscription != null) {
+          subscription.listener.events(events);
+        } else {
+          unsubscribe(host, events.getSubscription());
+        }
+      }
+      case PresenceView view -> {
+        Sent subscription = peer.subscriptions().get(view.getSubscription());
+        if (subscription != null) {
+          subscription.listener.view(view);
+        }
+      }
+      case Unsubscribe end -> ended(peer, end.getSubscription());
       default -> {}
     }
   }
 
-  private void replied(Peer peer, Reply reply) {
-    Sent sent = peer.attempts().remove(reply.getId());
-    long nowNanos = context.nanoTime();
-    if (nowNanos - sent.sentNanos() > TIMEOUT_NANOS / 2) {
-      peer.pulse().answeredLate(nowNanos);
+  private static void ended(Peer peer, long id) {
+    Sent subscription = peer.subscriptions().get(id);
+    // It may have ended before the reply that starts it got through the output gate.
+    Sent sent = subscription != null ? subscription : peer.attempts().get(id);
+    if (sent != null) {
+      sent.lose(false);
     }
-    peer.clock().learnFrom(reply);
-    sent.listener().replied(reply);
+  }
+
+  private void replied(Peer peer, Reply reply, long nowNanos) {
+    peer.pulse().saidStopping(reply.getHostIsStopping());
+    Sent sent = peer.attempts().get(reply.getId());
+    if (sent != null) {
+      sent.forget();
+      if (nowNanos - sent.sentNanos > TIMEOUT_NANOS / 2) {
+        peer.pulse().answeredLate(nowNanos);
+      }
+      peer.clock().learnFrom(reply);
+      sent.listener.replied(reply);
+    } else if (reply.getSubscribed()) {
+      // A subscription that we had given up on has started after all.
+      unsubscribe(peer.address().node(), reply.getId());
+    } else if (overdue.containsKey(reply.getId())) {
+      repliedLate(peer.address().node(), reply);
+    }
   }
 
   private void repliedLate(String host, Reply reply) {
     Sent sent = overdue.remove(reply.getId());
-    if (sent.route().host().equals(host) && sent.listener().takesLateReply()) {
-      sent.listener().repliedLate(sent.route(), reply);
+    if (sent.route().host().equals(host) && sent.listener.takesLateReply()) {
+      sent.listener.repliedLate(sent.route(), reply);
     }
   }
 
@@ -231,7 +279,7 @@ public final class Hosts {
     long nowNanos = context.nanoTime();
     budget = Math.min(MAX_BUDGET, budget + CALLS_PER_RESEND);
     troubled.clear();
-    overdue.values().removeIf(sent -> !sent.listener().takesLateReply());
+    overdue.values().removeIf(sent -> !sent.listener.takesLateReply());
     doubtSomeSuspects(nowNanos);
     HostFailureDetector.Pauses pauses =
         HostFailureDetector.Pauses.among(
@@ -294,8 +342,8 @@ public final class Hosts {
 
   private void chaseSlowAttempts(Peer peer, long nowNanos) {
     List<Sent> timedOut = new ArrayList<>();
-    for (Sent sent : peer.attempts().values()) {
-      long ageNanos = nowNanos - sent.sentNanos();
+    for (Sent sent = peer.attempts().oldest(); sent != null; sent = sent.newer) {
+      long ageNanos = nowNanos - sent.sentNanos;
       if (ageNanos < SLOW_NANOS) {
         break;
       }
@@ -305,7 +353,7 @@ public final class Hosts {
       }
       if (ageNanos > TIMEOUT_NANOS
           && !peer.pulse().isBehind(nowNanos)
-          && !sent.listener().mayBeQueued()
+          && !sent.listener.mayBeQueued()
           && budget >= CALLS_PER_RESEND) {
         budget -= CALLS_PER_RESEND;
         timedOut.add(sent);
@@ -320,13 +368,17 @@ public final class Hosts {
   }
 
   private Peer peerOf(String host) {
-    return peers.computeIfAbsent(
-        host,
-        _ ->
-            new Peer(
-                new HostFailureDetector(() -> context.layout().timeouts(), context.nanoTime()),
-                new HostClock(context.loop()),
-                new LinkedHashMap<>(),
-                new LinkedHashMap<>()));
+    Peer peer = peers.get(host);
+    if (peer == null) {
+      peer =
+          new Peer(
+              Address.host(host),
+              new HostFailureDetector(() -> context.layout().timeouts(), context.nanoTime()),
+              new HostClock(context.loop()),
+              new SentTable(),
+              new SentTable());
+      peers.put(host, peer);
+    }
+    return peer;
   }
 }

@@ -65,12 +65,16 @@ public abstract class PendingCall {
     } else {
       CallerKeys.assign(call, invocation.caller(), key);
     }
+    if (!invocation.strings().isEmpty()) {
+      // Even an empty list would give the call a list of its own.
+      call.addAllStringArguments(invocation.strings());
+    }
     CallSpans.attempt(invocation, call, shard);
     return call.setObject(invocation.object())
         .setShard(shard)
         .setArguments(invocation.arguments())
         .setFromQuery(invocation.fromQuery())
-        .addAllStringArguments(invocation.strings())
+        
         .setBytesArgument(invocation.bytesArgument())
         .setEdgeKey(isEdgeKey)
         .setQuorum(invocation.quorum())

@@ -138,7 +138,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     bypassed = isHeld && !contests ? null : hint;
     if (!isHeld || contests) {
       sendToCandidate(shard, shard);
-    } else if (router.isBlocked(hint)) {
+    } else if (router.hasStopped(hint)) {
       router.park(this, hint);
     } else {
       send(hint, /* mayDecline= */ false);

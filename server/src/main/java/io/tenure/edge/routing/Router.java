@@ -68,11 +68,16 @@ public final class Router {
   }
 
   /** The hint names a living tenancy whose host has just stopped serving, so nobody can. */
-  boolean isBlocked(Hint hint) {
+  private boolean isBlocked(Hint hint) {
     return !rosters.hasEnded(hint)
         && !hosts.isCutOff(hint.host())
-        && (hosts.isDown(hint.host()) || rosters.isOrphaned(hint))
+        && hasStopped(hint)
         && !context.layout().hasRetired(hint.shard());
+  }
+
+  /** Whether the process that has the hint's tenancy seems to be gone. */
+  boolean hasStopped(Hint hint) {
+    return hosts.isDown(hint.host()) || rosters.isOrphaned(hint);
   }
 
   void park(RoutedCall routedCall, Hint hint) {

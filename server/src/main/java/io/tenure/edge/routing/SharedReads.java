@@ -27,9 +27,22 @@ public final class SharedReads<R> {
   }
 
   /** The latest call of its kind that is out, and the readers who came too late for it. */
-  private final class Flight {
+  private final class Flight implements Runnable {
+    final Invocation read;
     final long begunNanos = context.nanoTime();
-    final List<R> latecomers = new ArrayList<>();
+
+    /** Null while there are none. */
+    List<R> latecomers;
+
+    Flight(Invocation read) {
+      this.read = read;
+    }
+
+    /** Its latecomers wait no longer. */
+    @Override
+    public void run() {
+      follow(read, this);
+    }
   }
 
   private final Context context;
@@ -49,11 +62,12 @@ public final class SharedReads<R> {
       begin(read, List.of(reader));
       return;
     }
-    flight.latecomers.add(reader);
-    if (flight.latecomers.size() == 1) {
+    if (flight.latecomers == null) {
+      flight.latecomers = new ArrayList<>();
       long waitNanos = flight.begunNanos + GATHER_NANOS - context.nanoTime();
-      context.loop().after(Math.max(0, waitNanos), () -> follow(read, flight));
+      context.loop().after(Math.max(0, waitNanos), flight);
     }
+    flight.latecomers.add(reader);
   }
 
   /** Those who have gathered for this read wait no longer. */
@@ -67,15 +81,17 @@ public final class SharedReads<R> {
   }
 
   private void follow(Invocation read, Flight flight) {
-    if (flights.remove(read, flight) && !flight.latecomers.isEmpty()) {
+    if (flights.remove(read, flight) && flight.latecomers != null) {
       begin(read, flight.latecomers);
     }
   }
 
   private void begin(Invocation read, List<R> readers) {
-    var flight = new Flight();
+    var flight = new Flight(read);
     flights.put(read, flight);
-    saved.increment(readers.size() - 1);
-    caller.call(read, readers, () -> follow(read, flight));
+    if (readers.size() > 1) {
+ saved.increment(readers.size() - 1);
+}
+    caller.call(read, readers, flight);
   }
 }
