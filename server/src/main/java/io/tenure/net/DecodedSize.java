@@ -1,5 +1,8 @@
 package io.tenure.net;
 
+import io.tenure.wire.Events;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Call;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
@@ -15,7 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class DecodedSize {
   private static final int OBJECT_BYTES = 64;
 
-  /** Most messages are this small. They have too few fields to be worth counting. */
+  /** Most messages are this small beside their payload, and have too few fields to count. */
   private static final int UNCOUNTED_BYTES = 256;
 
   /** Each number's values are kept in five lists, and those in a map. */
@@ -29,7 +32,18 @@ final class DecodedSize {
 
   static long of(Message message) {
     int encodedBytes = message.getSerializedSize();
-    return encodedBytes + (encodedBytes > UNCOUNTED_BYTES ? OBJECT_BYTES * objectsIn(message) : 0);
+    boolean hasFewFields = encodedBytes - payloadBytes(message) <= UNCOUNTED_BYTES;
+    return encodedBytes + (hasFewFields ? 0 : OBJECT_BYTES * objectsIn(message));
+  }
+
+  /** The size of a field that is one array however large it is, and that is most of the message. */
+  private static int payloadBytes(Message message) {
+    return switch (message) {
+      case Call call -> call.getArguments().size();
+      case Reply reply -> reply.getValue().size();
+      case Events events when events.getDataCount() > 0 -> events.getData(0).size();
+      default -> 0;
+    };
   }
 
   private static long objectsIn(Message message) {
