@@ -100,6 +100,7 @@ public final class Host implements Receiver {
   private final HotObjects hotObjects;
   private final Invitations invitations;
   private final LongSupplier clock;
+  private final Request.Replier finisher = this::finish;
   private final Map<Integer, ShardClient> residences = new TreeMap<>();
   private final Prefetcher prefetcher = new Prefetcher(this::activationsIn);
   private long mapVersion;
@@ -389,6 +390,7 @@ public final class Host implements Receiver {
     Reply.Builder mistake = CallCheck.mistakeIn(call, typeName, type);
     Work work = call.hasOrigin() ? workOfObject(call) : workOfEdge(call);
     Optional<Status> declined = refusalToClaimFor(call);
+    long nowNanos = context.nanoTime();
     if (mistake != null && !needsTurnDespite(mistake, call, work) && shared.fence().isCurrent()) {
       admission.send(edge, call, mistake);
     } else if (declined.isPresent()) {
@@ -397,14 +399,14 @@ public final class Host implements Receiver {
       // The calls that fill the host may be waiting for this very signal.
       start(
           new Request(
-              edge, call, typeName, work, admission::send, admission.deadlineOf(edge, call)));
+              edge, call, typeName, work, admission::send, admission.deadlineOf(edge, call, nowNanos, wallMillis)));
     } else if (!admission.admit(call)) {
       admission.send(edge, call, Replies.error(Status.OVERLOADED, HostAdmission.TOO_MANY_CALLS));
     } else {
       var request =
-          new Request(edge, call, typeName, work, this::finish, admission.deadlineOf(edge, call));
+          new Request(edge, call, typeName, work, finisher, admission.deadlineOf(edge, call, nowNanos, wallMillis));
       request.bind(type, mistake);
-      observe(edge, request);
+      observe(edge, request, nowNanos);
       admission.schedule(request);
     }
   }
@@ -463,10 +465,10 @@ public final class Host implements Receiver {
     return mayBeRepeat || (call.hasOrder() && mistake.getStatus() == Status.UNKNOWN_METHOD);
   }
 
-  private void observe(Address edge, Request request) {
+  private void observe(Address edge, Request request, long nowNanos) {
     Call call = request.call;
     if (!request.isJoin() && request.mistake() == null) {
-      request.measure(methodMeters.of(request.typeName, call.getMethod()), clock);
+      request.measure(methodMeters.of(request.typeName, call.getMethod()), clock, nowNanos);
       if (hotObjects.count(call.getObject())) {
         invitations.count(edge, call);
       }

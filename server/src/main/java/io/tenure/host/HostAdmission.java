@@ -121,21 +121,20 @@ final class HostAdmission {
     policy.observeQueue(mailboxLength.getAsInt() + limiter.calls(), lagNanos);
   }
 
-  Deadline deadlineOf(Address edge, Call call) {
-    long nowNanos = context.nanoTime();
+  Deadline deadlineOf(Address edge, Call call, long nowNanos, long wallMillis) {
     Deadline deadline =
         edgeClocks
             .computeIfAbsent(
                 new ClockId(edge.node(), call.getClockId()), _ -> new Deadline.SenderClock())
             .deadlineOf(call, nowNanos, pauses.observe(nowNanos));
-    return deadline.notAfter(MILLISECONDS.toNanos(millisUntilGivenUp(call)), nowNanos);
+    return deadline.notAfter(MILLISECONDS.toNanos(millisUntilGivenUp(call, wallMillis)), nowNanos);
   }
 
   /** By the wall clocks, which may be wrong. A call that names no time is never given up. */
-  private long millisUntilGivenUp(Call call) {
+  private static long millisUntilGivenUp(Call call, long wallMillis) {
     return call.getGivenUpWallMillis() == 0
         ? Long.MAX_VALUE
-        : call.getGivenUpWallMillis() - context.loop().wallMillis();
+        : call.getGivenUpWallMillis() - wallMillis;
   }
 
   void linkLost(String node) {
@@ -186,7 +185,7 @@ final class HostAdmission {
   void send(Address edge, Call call, Reply.Builder reply) {
     Status status = reply.getStatus();
     boolean isDropped = status == Status.OVERLOADED || status == Status.EXPIRED;
-    if (isDropped && millisUntilGivenUp(call) <= 0) {
+    if (isDropped && millisUntilGivenUp(call, context.loop().wallMillis()) <= 0) {
       // If the edge still waits, a clock is wrong. It corrects its estimate, and may send again.
       reply.setWallMillis(context.loop().wallMillis());
       if (status == Status.EXPIRED) {

@@ -286,10 +286,10 @@ public final class Request extends CallingRequest {
   }
 
   /** Has the call's turns and its reply counted for its method. */
-  public void measure(MethodMeters methodMeters, LongSupplier clock) {
+  public void measure(MethodMeters methodMeters, LongSupplier clock, long nowNanos) {
     meters = methodMeters;
     nanoTime = clock;
-    arrivedNanos = clock.getAsLong();
+    arrivedNanos = nowNanos;
   }
 
   public void turnTook(long nanos) {

@@ -189,12 +189,15 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
           || !tenancy.mayRun(activation, expectedBytes())
           || !keepsTempo()) {
         return;
-      } else if (request.isExpired(tenancy.nanoTime())) {
-        dropExpired();
-      } else if (live.isBeingRestored) {
-        restoreOn(request);
-      } else if (!start(request)) {
-        return;
+      } else {
+        long nowNanos = tenancy.nanoTime();
+        if (request.isExpired(nowNanos)) {
+          dropExpired();
+        } else if (live.isBeingRestored) {
+          restoreOn(request);
+        } else if (!start(request, nowNanos)) {
+          return;
+        }
       }
     }
   }
@@ -303,7 +306,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   }
 
   /** Returns false if the call has to wait for its key to be looked up. */
-  private boolean start(Request request) {
+  private boolean start(Request request, long nowNanos) {
     Turn turn = live.newTurn();
     if (upkeep != null && upkeep.failure() == null) {
       runUpkeep(request, turn);
@@ -320,7 +323,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       return true;
     }
     if (start instanceof Start.RunCode) {
-      run(request, savedTurnOr(turn, request));
+      run(request, savedTurnOr(turn, request), nowNanos);
     } else if (start instanceof Start.End(Outcome outcome)) {
       commit(turn, outcome);
     } else if (start instanceof Start.Answer(var reply, var record)) {
@@ -355,9 +358,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     return start;
   }
 
-  private void run(Request request, Turn turn) {
+  private void run(Request request, Turn turn, long startedNanos) {
     phase = Phase.WORKING;
-    long startedNanos = tenancy.nanoTime();
     turn.runFor(request, tenancy.shared.context());
     OutboxAllowance allowance = request.work.outboxAllowance(request);
     if (allowance.stage() > 0) {

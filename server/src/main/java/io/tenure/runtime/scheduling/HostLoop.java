@@ -188,10 +188,11 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
   }
 
   private void runSlice(TurnExecution first, long lengthNanos) {
-    long endNanos = nanoTime() + lengthNanos;
-    TurnExecution next = start(first);
-    while (next != null && nanoTime() - endNanos < 0) {
-      next = start(next);
+    long nowNanos = nanoTime();
+    long endNanos = nowNanos + lengthNanos;
+    TurnExecution next = start(first, nowNanos);
+    while (next != null && (nowNanos = nanoTime()) - endNanos < 0) {
+      next = start(next, nowNanos);
     }
     TurnExecution later = next;
     if (later != null) {
@@ -200,13 +201,13 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
   }
 
   /** Returns the turn that its end has asked for, or null. */
-  private TurnExecution start(TurnExecution turn) {
-    return lanes.divert(turn) || costly.defer(turn) ? null : runHere(turn);
+  private TurnExecution start(TurnExecution turn, long nowNanos) {
+ return lanes.divert(turn) || costly.defer(turn) ? null : runHere(turn, nowNanos);
   }
 
   /** Returns whether this thread still has the loop. */
   private boolean runDeferred(TurnExecution turn) {
-    queue(lanes.divert(turn) ? null : runHere(turn));
+    queue(lanes.divert(turn) ? null : runHere(turn, nanoTime()));
     return !TurnThread.current().hasLostLoop();
   }
 
@@ -217,11 +218,10 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
     }
   }
 
-  private TurnExecution runHere(TurnExecution turn) {
+  private TurnExecution runHere(TurnExecution turn, long startedNanos) {
     turn.assignToThisThread();
     inline.set(turn);
     watchdog.wake();
-    long startedNanos = nanoTime();
     Outcome outcome = turn.runCode();
     if (inline.compareAndSet(turn, null)) {
       costly.ran(turn, nanoTime() - startedNanos);
