@@ -119,6 +119,10 @@ final class ConnectionTimeouts {
       setDeadline(sweeps.get() + idleSweeps);
     }
 
+    int touch() {
+      return (int) deadline;
+    }
+
     /** Most calls change nothing, and then spare the cost of a volatile write. */
     final void setDeadline(long next) {
       if (deadline != next) {
