@@ -1,7 +1,5 @@
 package io.tenure.net;
 
-import io.netty.channel.IoEvent;
-import java.util.ArrayDeque;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -21,9 +19,6 @@ final class DirectIo implements IoHandler {
   /** More than any cipher adds to a record. */
   private static final int RECORD_OVERHEAD_BYTES = 512;
 
-  /** What so many connections need stays in the processor's first cache. */
-  private static final int SOCKETS_PER_STAGE = 32;
-
   final ByteBuffer received = ByteBuffer.allocateDirect(DirectSocket.MOST_READ_BYTES);
   final ByteBuffer decrypted = ByteBuffer.allocateDirect(DirectSocket.MOST_READ_BYTES);
   final ByteBuf input = Unpooled.wrappedBuffer(new byte[DirectSocket.MOST_READ_BYTES]);
@@ -31,13 +26,7 @@ final class DirectIo implements IoHandler {
   final ByteBuffer encrypted =
       ByteBuffer.allocateDirect(DirectSocket.MOST_WRITTEN_BYTES + RECORD_OVERHEAD_BYTES);
 
-  private record Readable(DirectSocket socket, IoRegistration registration, IoEvent event) {}
-
   private final IoHandler epoll;
-  private final ArrayDeque<Readable> readable = new ArrayDeque<>(SOCKETS_PER_STAGE);
-
-  @SuppressWarnings("unused") // Written so that the compiler cannot leave the reads out.
-  private int seen;
 
   DirectIo(IoHandler epoll) {
     this.epoll = epoll;
@@ -55,34 +44,7 @@ final class DirectIo implements IoHandler {
 
   @Override
   public int run(IoHandlerContext loop) {
-    int events = epoll.run(loop);
-    readAll();
-    return events;
-  }
-
-  void readInThisPass(DirectSocket socket, IoRegistration registration, IoEvent event) {
-    readable.add(new Readable(socket, registration, event));
-    if (readable.size() == SOCKETS_PER_STAGE) {
-      readAll();
-    }
-  }
-
-  /**
-   * A connection's objects have left the cache since its last message. The processor can wait for
-   * those of many connections at once, but only if no system call comes between them.
-   */
-  private void readAll() {
-    int sum = 0;
-    for (Readable each : readable) {
-      sum += each.socket.touch();
-    }
-    seen = sum;
-    for (Readable next = readable.poll(); next != null; next = readable.poll()) {
-      // Serving one connection may close another.
-      if (next.registration.isValid()) {
-        next.socket.readable(next.registration, next.event);
-      }
-    }
+    return epoll.run(loop);
   }
 
   @Override

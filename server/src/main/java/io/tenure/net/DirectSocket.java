@@ -81,11 +81,6 @@ public final class DirectSocket implements EpollIoHandle {
      * effect. It may change the buffer, and must not keep it.
      */
     boolean readWhole(ByteBuf bytes);
-
-    /** Reads a little of what serving a message needs, and changes nothing. */
-    default int touch() {
-      return 0;
-    }
   }
 
   private final EpollSocketChannel channel;
@@ -138,21 +133,7 @@ public final class DirectSocket implements EpollIoHandle {
 
   @Override
   public void handle(IoRegistration registration, IoEvent event) {
-    if (((EpollIoEvent) event).ops().value() == EpollIoOps.EPOLLIN.value()) {
-      loop.readInThisPass(this, registration, event);
-    } else {
-      leaveToNetty(registration, event);
-    }
-  }
-
-  /** Fetches what its next message will need into the cache. The sum means nothing. */
-  int touch() {
-    return reader == null ? 0 : reader.touch() + socket.intValue();
-  }
-
-  /** The socket has input, and no other news. */
-  void readable(IoRegistration registration, IoEvent event) {
-    if (mayRead()) {
+    if (((EpollIoEvent) event).ops().value() == EpollIoOps.EPOLLIN.value() && mayRead()) {
       try {
         if (read()) {
           return;
@@ -164,10 +145,6 @@ public final class DirectSocket implements EpollIoHandle {
         return;
       }
     }
-    leaveToNetty(registration, event);
-  }
-
-  private void leaveToNetty(IoRegistration registration, IoEvent event) {
     holdsNoInput = false;
     netty().handle(registration, event);
   }

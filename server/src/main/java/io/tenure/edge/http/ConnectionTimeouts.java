@@ -119,10 +119,6 @@ final class ConnectionTimeouts {
       setDeadline(sweeps.get() + idleSweeps);
     }
 
-    int touch() {
-      return (int) deadline;
-    }
-
     /** Most calls change nothing, and then spare the cost of a volatile write. */
     final void setDeadline(long next) {
       if (deadline != next) {

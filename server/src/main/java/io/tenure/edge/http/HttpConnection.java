@@ -118,11 +118,6 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   }
 
   @Override
-  public int touch() {
-    return waiting.size() + (idleness == null ? 0 : idleness.touch());
-  }
-
-  @Override
   public boolean readWhole(ByteBuf bytes) {
     FullHttpRequest request = WholeRequests.parse(context, bytes);
     if (request == null) {

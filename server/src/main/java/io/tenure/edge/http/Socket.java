@@ -467,11 +467,6 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   @Override
-  public final int touch() {
-    return (writer.isClosing() ? 1 : 0) + session.caller().getSubject().length() + seat.touch();
-  }
-
-  @Override
   public final boolean readWhole(ByteBuf bytes) {
     WebSocketFrame frame = WholeFrames.parse(bytes);
     if (frame == null) {

@@ -123,11 +123,6 @@ public final class RoomMember {
     room.edgePresence.catchUp(this);
   }
 
-  /** Reads a little of what its next call will need. The sum means nothing. */
-  public int touch() {
-    return room.object.length() + room.calls.touch() + roomSize();
-  }
-
   /** Its connection has been read once more. */
   public void countRead() {
     if (roomSize() > CrowdThrottle.LARGEST_SMALL_ROOM) {

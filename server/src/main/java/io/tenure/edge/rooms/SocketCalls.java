@@ -74,10 +74,6 @@ final class SocketCalls {
     return router.context.tracing();
   }
 
-  int touch() {
-    return unanswered.size() + (subscription == null ? 0 : subscription.route().shard());
-  }
-
   boolean isEmpty() {
     return unanswered.isEmpty() && waitingMembers == 0;
   }
