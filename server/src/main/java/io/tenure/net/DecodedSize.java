@@ -1,5 +1,6 @@
 package io.tenure.net;
 
+import io.tenure.wire.BatchResult;
 import io.tenure.wire.Events;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Call;
@@ -36,12 +37,14 @@ final class DecodedSize {
     return encodedBytes + (hasFewFields ? 0 : OBJECT_BYTES * objectsIn(message));
   }
 
-  /** The size of a field that is one array however large it is, and that is most of the message. */
+  /** The size of the fields that make an honest message large. Each is a single array. */
   private static int payloadBytes(Message message) {
     return switch (message) {
       case Call call -> call.getArguments().size();
       case Reply reply -> reply.getValue().size();
       case Events events when events.getDataCount() > 0 -> events.getData(0).size();
+      case BatchResult result ->
+          result.getShares().size() + result.getVacantShares().size() + result.getClosedShares().size();
       default -> 0;
     };
   }

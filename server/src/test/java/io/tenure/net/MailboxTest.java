@@ -167,7 +167,9 @@ class MailboxTest {
     batch.addOperationsBuilder().getCommitBuilder().addWritesBuilder().setUnknownFields(unknown);
     Call.Builder call = Call.newBuilder();
     call.getOriginBuilder().addAllWaiting(Collections.nCopies(10_000, ""));
-    return List.of(named("unknown fields", batch.build()), named("empty texts", call.build()));
+    Call withPayload = call.clone().setArguments(ByteString.copyFrom(new byte[30_000])).build();
+    return List.of(named("unknown fields", batch.build()), named("empty texts", call.build()),
+        named("empty texts beside a larger payload", withPayload));
   }
 
   /** Expected to fail: see journal/bugs/peer-fills-a-node-through-its-links.md. */
