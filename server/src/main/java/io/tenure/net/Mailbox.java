@@ -151,14 +151,7 @@ public final class Mailbox implements Receiver {
   private boolean deliverSome(Queue<Letter> queue) {
     deliverBunch();
     for (int taken = 0; taken < MESSAGES_PER_TASK && !queue.isEmpty(); ) {
-      List<Message> coming = new ArrayList<>();
-      while (coming.size() < MESSAGES_PER_BUNCH
-          && bunch.size() < MESSAGES_PER_BUNCH
-          && !queue.isEmpty()) {
-        Letter letter = queue.remove();
-        bunch.add(letter);
-        coming.addAll(letter.messages());
-      }
+      List<Message> coming = takeBunch(queue);
       taken += Math.max(coming.size(), bunch.size());
       if (coming.size() > 1) {
         receiver.expect(coming);
@@ -166,6 +159,21 @@ public final class Mailbox implements Receiver {
       deliverBunch();
     }
     return !queue.isEmpty();
+  }
+
+  /** Fills the empty bunch from a queue that is not empty, and returns its messages. */
+  private List<Message> takeBunch(Queue<Letter> queue) {
+    bunch.add(queue.remove());
+    List<Message> coming = bunch.element().messages();
+    while (Math.max(coming.size(), bunch.size()) < MESSAGES_PER_BUNCH && !queue.isEmpty()) {
+      if (bunch.size() == 1) {
+        coming = new ArrayList<>(coming);
+      }
+      Letter letter = queue.remove();
+      bunch.add(letter);
+      coming.addAll(letter.messages());
+    }
+    return coming;
   }
 
   private void deliverBunch() {
