@@ -184,16 +184,17 @@ public final class ShardClient implements DeploymentFence.ShardView {
   }
 
   public void offer(Request request) {
+    Activation activation =
+        tenancy == null ? null : tenancy.activations.get(request.call.getObject());
     // The host has asked this already, but the call may have waited for a tenancy or a lookup
     // since.
-    Optional<Status> refusal = refusalToClaimFor(request.call);
+    Optional<Status> refusal =
+        activation == null ? refusalToClaimFor(request.call) : Optional.empty();
     if (refusal.isPresent()) {
       request.reply(refusal.get());
       return;
     }
     callCount++;
-    Activation activation =
-        tenancy == null ? null : tenancy.activations.get(request.call.getObject());
     if (activation != null && !activation.hasRoomFor(request)) {
       activation.shed(request);
     } else if (activation != null && activation.isGranted() && !request.call.getChosen()) {
