@@ -118,7 +118,7 @@ public final class Lane implements Receiver {
           ended.run();
           readers.getFirst().accept(result);
           for (int i = 1; i < readers.size(); i++) {
-Consumer<Result> other = readers.get(i);
+            Consumer<Result> other = readers.get(i);
             if (reply != null && reply.getHasRandomId()) {
               send(read, other);
             } else {

@@ -399,12 +399,23 @@ public final class Host implements Receiver {
       // The calls that fill the host may be waiting for this very signal.
       start(
           new Request(
-              edge, call, typeName, work, admission::send, admission.deadlineOf(edge, call, nowNanos, wallMillis)));
+              edge,
+              call,
+              typeName,
+              work,
+              admission::send,
+              admission.deadlineOf(edge, call, nowNanos, wallMillis)));
     } else if (!admission.admit(call)) {
       admission.send(edge, call, Replies.error(Status.OVERLOADED, HostAdmission.TOO_MANY_CALLS));
     } else {
       var request =
-          new Request(edge, call, typeName, work, finisher, admission.deadlineOf(edge, call, nowNanos, wallMillis));
+          new Request(
+              edge,
+              call,
+              typeName,
+              work,
+              finisher,
+              admission.deadlineOf(edge, call, nowNanos, wallMillis));
       request.bind(type, mistake);
       observe(edge, request, nowNanos);
       admission.schedule(request);

@@ -1,13 +1,13 @@
 package io.tenure.net;
 
-import io.tenure.wire.BatchResult;
-import io.tenure.wire.Events;
-import io.tenure.wire.Reply;
-import io.tenure.wire.Call;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
+import io.tenure.wire.BatchResult;
+import io.tenure.wire.Call;
+import io.tenure.wire.Events;
+import io.tenure.wire.Reply;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,7 +44,9 @@ final class DecodedSize {
       case Reply reply -> reply.getValue().size();
       case Events events when events.getDataCount() > 0 -> events.getData(0).size();
       case BatchResult result ->
-          result.getShares().size() + result.getVacantShares().size() + result.getClosedShares().size();
+          result.getShares().size()
+              + result.getVacantShares().size()
+              + result.getClosedShares().size();
       default -> 0;
     };
   }

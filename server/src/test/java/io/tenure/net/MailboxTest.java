@@ -168,7 +168,9 @@ class MailboxTest {
     Call.Builder call = Call.newBuilder();
     call.getOriginBuilder().addAllWaiting(Collections.nCopies(10_000, ""));
     Call withPayload = call.clone().setArguments(ByteString.copyFrom(new byte[30_000])).build();
-    return List.of(named("unknown fields", batch.build()), named("empty texts", call.build()),
+    return List.of(
+        named("unknown fields", batch.build()),
+        named("empty texts", call.build()),
         named("empty texts beside a larger payload", withPayload));
   }
 

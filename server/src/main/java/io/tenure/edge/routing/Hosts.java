@@ -184,7 +184,8 @@ public final class Hosts {
     return track(id, route, context.nanoTime(), listener, peerOf(route.host()).subscriptions());
   }
 
-  private static Sent track(long id, Hint route, long nowNanos, Listener listener, SentTable among) {
+  private static Sent track(
+      long id, Hint route, long nowNanos, Listener listener, SentTable among) {
     var sent = new Sent(id, route, nowNanos, listener, among);
     among.add(sent);
     return sent;

@@ -74,7 +74,6 @@ public abstract class PendingCall {
         .setShard(shard)
         .setArguments(invocation.arguments())
         .setFromQuery(invocation.fromQuery())
-        
         .setBytesArgument(invocation.bytesArgument())
         .setEdgeKey(isEdgeKey)
         .setQuorum(invocation.quorum())

@@ -90,8 +90,8 @@ public final class SharedReads<R> {
     var flight = new Flight(read);
     flights.put(read, flight);
     if (readers.size() > 1) {
- saved.increment(readers.size() - 1);
-}
+      saved.increment(readers.size() - 1);
+    }
     caller.call(read, readers, flight);
   }
 }

@@ -202,7 +202,7 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
 
   /** Returns the turn that its end has asked for, or null. */
   private TurnExecution start(TurnExecution turn, long nowNanos) {
- return lanes.divert(turn) || costly.defer(turn) ? null : runHere(turn, nowNanos);
+    return lanes.divert(turn) || costly.defer(turn) ? null : runHere(turn, nowNanos);
   }
 
   /** Returns whether this thread still has the loop. */
