@@ -9,6 +9,7 @@ import io.tenure.host.state.RowCount;
 import io.tenure.host.state.StateCache;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.Rows;
 import io.tenure.runtime.SocketOutput;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Turns;
@@ -21,6 +22,7 @@ import io.tenure.wire.KeyRange;
 import io.tenure.wire.Load;
 import io.tenure.wire.OutboxHead;
 import io.tenure.wire.Page;
+import io.tenure.wire.RareParts;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.Strikes;
 import java.util.ArrayList;
@@ -208,7 +210,7 @@ public final class Turn implements TurnState {
       ByteString from, ByteString to, Supplier<Vicinity> vicinity) {
     byte[] lower = from.toByteArray();
     byte[] upper = to.toByteArray();
-    List<Map.Entry<ByteString, ByteString>> found = new ArrayList<>(LEAST_TO_LOAD);
+    var found = new Rows(LEAST_TO_LOAD);
 
     boolean hasLoaded = false;
     while (readKnown(lower, upper, Integer.MAX_VALUE, /* downwards= */ false, found) != null) {
@@ -233,16 +235,17 @@ public final class Turn implements TurnState {
     if (limit <= 0 || Arrays.compareUnsigned(lower, upper) >= 0) {
       return List.of();
     }
-    List<Map.Entry<ByteString, ByteString>> found = new ArrayList<>(Math.min(limit, LEAST_TO_LOAD));
+    var found = new Rows(Math.min(limit, LEAST_TO_LOAD));
     long heldBytes = 0;
     while (true) {
       int before = found.size();
       byte[] gap = readKnown(lower, upper, limit, downwards, found);
       if (found.size() >= limit || gap == null) {
-        return found.size() > limit ? found.subList(0, limit) : found;
+        found.keepFirst(limit);
+        return found;
       }
-      for (var entry : found.subList(before, found.size())) {
-        heldBytes += entry.getKey().size() + entry.getValue().size() + ENTRY_OVERHEAD_BYTES;
+      for (int row = before; row < found.size(); row++) {
+        heldBytes += found.bytesOf(row) + ENTRY_OVERHEAD_BYTES;
       }
       requireRoomFor(heldBytes);
       lower = downwards ? lower : gap;
@@ -255,12 +258,7 @@ public final class Turn implements TurnState {
   }
 
   /** Adds the entries up to the first unknown key, and returns that key, or null if it met none. */
-  private byte[] readKnown(
-      byte[] lower,
-      byte[] upper,
-      int limit,
-      boolean downwards,
-      List<Map.Entry<ByteString, ByteString>> found) {
+  private byte[] readKnown(byte[] lower, byte[] upper, int limit, boolean downwards, Rows found) {
     if (writes.isEmpty()) {
       return downwards
           ? cache.readDown(lower, upper, limit, found)
@@ -281,9 +279,8 @@ public final class Turn implements TurnState {
               : writes.subMap(lower, true, gap, false);
     }
     if (!written.isEmpty()) {
-      var stored = found.subList(before, found.size());
-      var merged = overlay(stored, written.values(), downwards);
-      stored.clear();
+      var merged = overlay(found.subList(before, found.size()), written.values(), downwards);
+      found.keepFirst(before);
       found.addAll(merged);
     }
     return gap;
@@ -633,19 +630,27 @@ public final class Turn implements TurnState {
 
   /** Adds all that the turn has done to the object. */
   public void addTo(Commit.Builder commit) {
-    if (staged != null && staged.allWrites() != null) {
-      commit.addAllWrites(staged.allWrites());
-    } else {
-      writes.forEach((_, write) -> commit.addWrites(write));
+    commit.writeAll(writesInOrder());
+    events.forEach(commit::emit);
+    if (deletesObject || !clears.isEmpty() || strikes != null) {
+      addRarePartsTo(commit.rare());
     }
-    events.forEach(commit::addEvents);
+  }
+
+  private Collection<Entry> writesInOrder() {
+    return staged != null && staged.allWrites() != null ? staged.allWrites() : writes.values();
+  }
+
+  private RareParts.Builder addRarePartsTo(RareParts.Builder rare) {
     if (deletesObject || !clears.isEmpty()) {
-      commit.setDeletesObject(deletesObject).addAllClears(clears);
-      commit.setSkipsEventsThrough(skipsEventsThrough).setEmitsAfterDeletion(emitsAfterDeletion);
+      rare.setDeletesObject(deletesObject).addAllClears(clears);
+      rare.setSkipsEventsThrough(skipsEventsThrough).setEmitsAfterDeletion(emitsAfterDeletion);
     }
-    if (strikes != null) {
-      commit.setStrikes(strikes);
-    }
+    return strikes == null ? rare : rare.setStrikes(strikes);
+  }
+
+  public int clearCount() {
+    return clears.size();
   }
 
   public boolean needsCommit() {
@@ -684,10 +689,13 @@ public final class Turn implements TurnState {
   }
 
   public Changes changes() {
-    Commit.Builder commit = Commit.newBuilder();
-    addTo(commit);
     return new Changes(
-        commit.build(), List.copyOf(socketOutputs), List.copyOf(posted), erasingBytes);
+        List.copyOf(writesInOrder()),
+        List.copyOf(events),
+        addRarePartsTo(RareParts.newBuilder()).build(),
+        List.copyOf(socketOutputs),
+        List.copyOf(posted),
+        erasingBytes);
   }
 
   /** A copy for a run that will be thrown away. It is given the same answers to its calls. */
@@ -702,16 +710,16 @@ public final class Turn implements TurnState {
 
   /** Has a turn that has done nothing yet go on from where another ended. */
   public void adopt(Changes changes) {
-    Commit commit = changes.commit();
-    if (commit.getDeletesObject()) {
+    RareParts rare = changes.rare();
+    if (rare.getDeletesObject()) {
       deleteObject();
       followsDeletion = true;
-      emitsAfterDeletion = commit.getEmitsAfterDeletion();
-      skipsEventsThrough = commit.getSkipsEventsThrough();
+      emitsAfterDeletion = rare.getEmitsAfterDeletion();
+      skipsEventsThrough = rare.getSkipsEventsThrough();
     }
-    commit.getClearsList().forEach(keys -> clear(keys.getFrom(), keys.getTo()));
-    commit.getWritesList().forEach(this::write);
-    events.addAll(commit.getEventsList());
+    rare.getClearsList().forEach(keys -> clear(keys.getFrom(), keys.getTo()));
+    changes.writes().forEach(this::write);
+    events.addAll(changes.events());
     adoptedEvents = events.size();
     socketOutputs = new ArrayList<>(changes.socketOutputs());
     posted = new ArrayList<>(changes.posted());

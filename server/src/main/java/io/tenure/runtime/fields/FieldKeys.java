@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.runtime.Limits;
+import io.tenure.runtime.Rows;
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.values.ByteSpan;
 import java.io.ByteArrayOutputStream;
@@ -81,21 +82,31 @@ final class FieldKeys {
 
   static String mapKey(ByteString prefix, ByteString entry) {
     var span = new ByteSpan(entry);
-    int start = span.start() + prefix.size();
-    var key = new String(span.array(), start, span.end() - start, UTF_8);
+    return textOf(span.array(), span.start() + prefix.size(), span.end());
+  }
+
+  static String mapKey(ByteString prefix, Rows rows, int row) {
+    return textOf(rows.keyArray(row), rows.keyStart(row) + prefix.size(), rows.keyEnd(row));
+  }
+
+  private static String textOf(byte[] array, int start, int end) {
+    var text = new String(array, start, end - start, UTF_8);
     // Java's decoder puts this character in the place of a lone surrogate.
-    return key.indexOf('\ufffd') < 0 ? key : decodeWithSurrogates(entry.substring(prefix.size()));
+    return text.indexOf('\ufffd') < 0
+        ? text
+        : decodeWithSurrogates(UnsafeByteOperations.unsafeWrap(array, start, end - start));
   }
 
   /** The index takes no more bytes than it needs. Its width comes first, to keep the order. */
   static ByteString logEntry(ByteString prefix, long index) {
     int width = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(index), Byte.SIZE);
-    byte[] suffix = new byte[1 + width];
-    suffix[0] = (byte) width;
+    var key = new byte[prefix.size() + 1 + width];
+    prefix.copyTo(key, 0);
+    key[prefix.size()] = (byte) width;
     for (int i = 0; i < width; i++) {
-      suffix[width - i] = (byte) (index >>> (Byte.SIZE * i));
+      key[key.length - 1 - i] = (byte) (index >>> (Byte.SIZE * i));
     }
-    return join(prefix, suffix);
+    return UnsafeByteOperations.unsafeWrap(key);
   }
 
   /** The lowest key above this one. */

@@ -2,6 +2,7 @@ package io.tenure.runtime.values;
 
 import static io.tenure.runtime.values.UnfitValue.nameOf;
 
+import io.tenure.api.spi.Unread;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -58,13 +59,13 @@ record Wrapped(Object collection, boolean isReadOnly) {
    */
   static Wrapped of(Object value) {
     boolean isReadOnly = false;
-    Object inner = value;
+    Object inner = Unread.decoded(value);
     for (Kind kind = kindOf(inner); kind != Kind.NONE; kind = kindOf(inner)) {
       isReadOnly |= kind == Kind.READ_ONLY;
       inner =
           kind == Kind.SET_FROM_MAP
               ? keysOf((Map<?, ?>) SerialFields.get(inner, "m"))
-              : SerialFields.get(inner, inner instanceof Map ? "m" : "c");
+              : Unread.decoded(SerialFields.get(inner, inner instanceof Map ? "m" : "c"));
     }
     Class<?> owner = inner.getClass().getNestHost();
     if (inner instanceof Set && (owner == IdentityHashMap.class || owner == WeakHashMap.class)) {
