@@ -104,6 +104,6 @@ final class SentTable {
   }
 
   private int slotOf(long id) {
-    return (int) (id * GOLDEN_RATIO >>> Long.numberOfLeadingZeros(slots.length - 1));
+    return (int) ((id * GOLDEN_RATIO) >>> Long.numberOfLeadingZeros(slots.length - 1));
   }
 }

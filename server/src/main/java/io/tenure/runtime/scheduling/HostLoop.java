@@ -188,10 +188,13 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
   }
 
   private void runSlice(TurnExecution first, long lengthNanos) {
-    long nowNanos = nanoTime();
-    long endNanos = nowNanos + lengthNanos;
-    TurnExecution next = start(first, nowNanos);
-    while (next != null && (nowNanos = nanoTime()) - endNanos < 0) {
+    long beganNanos = nanoTime();
+    TurnExecution next = start(first, beganNanos);
+    while (next != null) {
+      long nowNanos = nanoTime();
+      if (nowNanos - beganNanos >= lengthNanos) {
+        break;
+      }
       next = start(next, nowNanos);
     }
     TurnExecution later = next;
