@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 public final class MemoryTable implements Table {
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
   private final List<Runnable> staged = new ArrayList<>();
+  private final RowPool pool = new RowPool();
   private Executor readers = Runnable::run;
   private long appliedIndex;
 
@@ -166,18 +167,18 @@ public final class MemoryTable implements Table {
   }
 
   @Override
-  public void put(byte[] key, byte[] value) {
-    staged.add(() -> write(key, value));
+  public Row newRow() {
+    return pool.next();
   }
 
   @Override
-  public void putExpiring(byte[] key, byte[] value) {
-    put(key, value);
+  public void put(Row row) {
+    staged.add(() -> write(row.copyOfKey(), row.copyOfValue()));
   }
 
   @Override
-  public void putIn(byte[] series, byte[] key, byte[] value) {
-    staged.add(() -> write(join(series, key), value));
+  public void putExpiring(Row row) {
+    put(row);
   }
 
   @Override
@@ -197,6 +198,7 @@ public final class MemoryTable implements Table {
   public void commit(long index) {
     staged.forEach(Runnable::run);
     staged.clear();
+    pool.takeAllBack();
     appliedIndex = index;
   }
 

@@ -40,18 +40,18 @@ final class PackedRows {
   @SuppressWarnings("unused") // Written so that the compiler cannot leave the reads out.
   private int prefetched;
 
-  /** The row's key is the series and the key together, and must not be empty. */
-  void add(Kind kind, byte[] series, byte[] key, byte[] value, int link) {
-    int keyBytes = series.length + key.length;
-    if (chunks[lastChunk].length - usedOfLastChunk < keyBytes + value.length) {
-      beginChunk(keyBytes + value.length);
+  /** The row's key must not be empty. */
+  void add(Kind kind, Row row, int link) {
+    int keyBytes = row.keyEnd();
+    int valueBytes = row.valueEnd() - row.valueStart();
+    if (chunks[lastChunk].length - usedOfLastChunk < keyBytes + valueBytes) {
+      beginChunk(keyBytes + valueBytes);
     }
     byte[] chunk = chunks[lastChunk];
     int start = usedOfLastChunk;
-    System.arraycopy(series, 0, chunk, start, series.length);
-    System.arraycopy(key, 0, chunk, start + series.length, key.length);
-    System.arraycopy(value, 0, chunk, start + keyBytes, value.length);
-    usedOfLastChunk += keyBytes + value.length;
+    System.arraycopy(row.keyBytes(), 0, chunk, start, keyBytes);
+    System.arraycopy(row.valueBytes(), row.valueStart(), chunk, start + keyBytes, valueBytes);
+    usedOfLastChunk += keyBytes + valueBytes;
 
     int at = count++ * FIELDS;
     if (at == fields.length) {
@@ -59,7 +59,7 @@ final class PackedRows {
     }
     fields[at + CHUNK_AND_OFFSET] = lastChunk << OFFSET_BITS | start;
     fields[at + KEY_BYTES_AND_KIND] = keyBytes << KIND_BITS | codeOf(kind);
-    fields[at + VALUE_BYTES] = value.length;
+    fields[at + VALUE_BYTES] = valueBytes;
     fields[at + LINK] = link;
   }
 

@@ -46,6 +46,7 @@ public final class RocksTable implements Table, AutoCloseable {
   private final ReplayBudget.Account unflushed;
   private final AtomicBoolean isReclaiming = new AtomicBoolean();
   private final List<Consumer<WriteBuffer>> staged = new ArrayList<>();
+  private final RowPool pool = new RowPool();
   private final Set<Snapshot> openSnapshots = ConcurrentHashMap.newKeySet();
 
   /** Held throughout a checkpoint, which holds the table's own lock only for a moment. */
@@ -119,14 +120,20 @@ public final class RocksTable implements Table, AutoCloseable {
   }
 
   @Override
-  public void put(byte[] key, byte[] value) {
-    putIn(key, ALONE, value);
+  public Row newRow() {
+    return pool.next();
   }
 
   @Override
-  public void putExpiring(byte[] key, byte[] value) {
-    requireUnreserved(key);
-    staged.add(buffer -> buffer.addExpiring(key, value));
+  public void put(Row row) {
+    requireUnreserved(row.seriesEnd() == 0 ? ALONE : row.keyBytes());
+    staged.add(row.addition);
+  }
+
+  @Override
+  public void putExpiring(Row row) {
+    row.isExpiring = true;
+    put(row);
   }
 
   @Override
@@ -172,12 +179,6 @@ public final class RocksTable implements Table, AutoCloseable {
   }
 
   @Override
-  public void putIn(byte[] series, byte[] key, byte[] value) {
-    requireUnreserved(series);
-    staged.add(buffer -> buffer.add(series, key, value));
-  }
-
-  @Override
   public void deleteRangeIn(byte[] series, byte[] from, byte[] to) {
     requireUnreserved(series);
     if (Arrays.compareUnsigned(from, to) >= 0) {
@@ -196,10 +197,11 @@ public final class RocksTable implements Table, AutoCloseable {
     asides.throwIfAnyFailed();
     reclaiming.throwIfAnyFailed();
     flushing.throwIfAnyFailed();
-    staged.add(buffer -> buffer.add(APPLIED_KEY, ALONE, bytes(index)));
+    staged.add(newRow().add(APPLIED_KEY).beginValue().addLong(index).addition);
     rows.add(staged);
     unflushed.add(staged.size());
     staged.clear();
+    pool.takeAllBack();
     appliedIndex = index;
     // Sealing throws if the last write failed, which should not go unnoticed for long.
     if (rows.isFull() || rows.written().isCompletedExceptionally()) {

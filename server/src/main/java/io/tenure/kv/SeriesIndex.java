@@ -114,11 +114,15 @@ final class SeriesIndex {
   }
 
   static int hashOf(byte[] series) {
-    long hash = SEED + series.length;
-    int lastWordAt = series.length - Long.BYTES;
+    return hashOf(series, series.length);
+  }
+
+  static int hashOf(byte[] series, int length) {
+    long hash = SEED + length;
+    int lastWordAt = length - Long.BYTES;
     if (lastWordAt < 0) {
-      for (byte next : series) {
-        hash = mix(hash ^ next);
+      for (int at = 0; at < length; at++) {
+        hash = mix(hash ^ series[at]);
       }
     } else {
       for (int at = 0; at < lastWordAt; at += Long.BYTES) {

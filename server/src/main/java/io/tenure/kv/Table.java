@@ -31,14 +31,26 @@ public interface Table {
   /** Whether the row is in memory, so that {@link #get} will probably not wait for the disk. */
   boolean hasInMemory(byte[] key);
 
-  void put(byte[] key, byte[] value);
+  /** A row to fill and to put. */
+  Row newRow();
+
+  /** It must not be changed afterwards. */
+  void put(Row row);
+
+  default void put(byte[] key, byte[] value) {
+    put(newRow().add(key).shareValue(value));
+  }
 
   /**
    * Has exactly the effect of {@link #put}, but is much cheaper for rows that come in about the
    * order of their keys, and that {@link #deleteRange} will remove in that order. A row that is far
    * out of order would make reads slower, and keep its neighbours on disk for as long as it lives.
    */
-  void putExpiring(byte[] key, byte[] value);
+  void putExpiring(Row row);
+
+  default void putExpiring(byte[] key, byte[] value) {
+    putExpiring(newRow().add(key).shareValue(value));
+  }
 
   /** Deletes from {@code from} up to but not including {@code to}, where there is no series. */
   void deleteRange(byte[] from, byte[] to);
@@ -73,7 +85,9 @@ public interface Table {
       BiPredicate<byte[], byte[]> visitor);
 
   /** A null value deletes the row. */
-  void putIn(byte[] series, byte[] key, byte[] value);
+  default void putIn(byte[] series, byte[] key, byte[] value) {
+    put(newRow().add(series).endSeries().add(key).shareValue(value));
+  }
 
   /** Deletes a series' rows from {@code from} up to but not including {@code to}. */
   void deleteRangeIn(byte[] series, byte[] from, byte[] to);

@@ -27,7 +27,7 @@ import org.rocksdb.RocksDBException;
  */
 final class WriteBuffer {
   private static final byte[] DELETED = {};
-  private static final byte[] NOTHING = {};
+
   private static final int PREFETCHED_ROWS = 32;
 
   /** A shorter value is appended more quickly than its last version is found. */
@@ -125,39 +125,38 @@ final class WriteBuffer {
 
   /** A null value deletes the row. */
   void add(byte[] series, byte[] key, byte[] value) {
-    if (value == null) {
-      append(DELETION, series, key, DELETED);
-    } else if (key.length > 0
-        || value.length < LEAST_OVERWRITTEN_BYTES
-        || !tryToOverwrite(series, value)) {
-      append(ORDINARY, series, key, value);
+    add(new Row().add(series).endSeries().add(key).shareValue(value));
+  }
+
+  void add(Row row) {
+    int valueBytes = row.valueEnd() - row.valueStart();
+    boolean standsAlone = row.seriesEnd() == row.keyEnd();
+    Kind kind = !row.hasValue() ? DELETION : row.isExpiring ? EXPIRING : ORDINARY;
+    if (kind == ORDINARY
+        && standsAlone
+        && valueBytes >= LEAST_OVERWRITTEN_BYTES
+        && tryToOverwrite(row, valueBytes)) {
+      return;
     }
+    rows.add(kind, row, SeriesIndex.hashOf(row.keyBytes(), row.seriesEnd()));
+    // Nobody reads past the newest version of a row that stands alone.
+    index.added(standsAlone ? 0 : ROW_OVERHEAD_BYTES + row.keyEnd() + valueBytes);
   }
 
   /** Every entry rewrites some of its group's own records, which would soon fill the buffer. */
-  private boolean tryToOverwrite(byte[] key, byte[] value) {
+  private boolean tryToOverwrite(Row newer, int valueBytes) {
+    byte[] key = newer.copyOfKey();
     int row = index.newestRow(key);
     boolean fits =
         row >= (deletedRanges.isEmpty() ? 0 : deletedRanges.getLast().earlierRows())
             && rows.kind(row) == ORDINARY
-            && rows.valueEnd(row) - rows.keyEnd(row) == value.length
+            && rows.valueEnd(row) - rows.keyEnd(row) == valueBytes
             && rows.compare(row, 0, key) == 0;
     if (fits) {
-      System.arraycopy(value, 0, rows.bytes(row), rows.keyEnd(row), value.length);
+      System.arraycopy(
+          newer.valueBytes(), newer.valueStart(), rows.bytes(row), rows.keyEnd(row), valueBytes);
     }
     return fits;
-  }
-
-  /** The row stands alone. */
-  void addExpiring(byte[] key, byte[] value) {
-    append(EXPIRING, key, NOTHING, value);
-  }
-
-  private void append(Kind kind, byte[] series, byte[] key, byte[] value) {
-    rows.add(kind, series, key, value, SeriesIndex.hashOf(series));
-    // Nobody reads past the newest version of a row that stands alone.
-    index.added(
-        key.length == 0 ? 0 : ROW_OVERHEAD_BYTES + series.length + key.length + value.length);
   }
 
   /** To be called after a commit's last change. Reads then change nothing. */

@@ -24,11 +24,12 @@ import java.util.UUID;
  * its text. The record's other fields are among the commit's {@link RareParts}.
  */
 public final class CommitKey {
+  public static final int UUID_BYTES = 16;
+
   private static final int FINGERPRINT = HEADER_BYTES;
   private static final int RECORDED_MILLIS = FINGERPRINT + Long.BYTES;
   private static final int STATUS = RECORDED_MILLIS + Long.BYTES;
   private static final int KEY = STATUS + Integer.BYTES;
-  private static final int UUID_BYTES = 16;
 
   private final byte[] bytes;
   private final int at;
@@ -38,6 +39,10 @@ public final class CommitKey {
     this.bytes = bytes;
     this.at = at;
     this.rest = rest;
+  }
+
+  public static CommitKey of(KeyRecord record) {
+    return Commit.newBuilder().setKey(record).build().key();
   }
 
   static void write(KeyRecord record, PartBuffer out) {
@@ -70,7 +75,8 @@ public final class CommitKey {
     return record.getSerializedSize() > usualBytes;
   }
 
-  static KeyRecord.Builder restOf(KeyRecord record) {
+  /** Without the fields that have a place of their own. */
+  public static KeyRecord.Builder restOf(KeyRecord record) {
     return record.toBuilder()
         .clearKey()
         .clearFingerprint()

@@ -1,16 +1,33 @@
 package io.tenure.wire;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 /**
  * Hashes that decide where things are stored, so every node and every version must agree on them.
  */
 public final class Hashes {
+  private static final long FNV_BASIS = 0xcbf29ce484222325L;
+  private static final long FNV_PRIME = 0x100000001b3L;
+
   private Hashes() {}
 
   /** FNV-1a over the UTF-16 units, then {@link #mix}. */
   public static long of(String text) {
-    long hash = 0xcbf29ce484222325L;
+    long hash = FNV_BASIS;
     for (int i = 0; i < text.length(); i++) {
-      hash = (hash ^ text.charAt(i)) * 0x100000001b3L;
+      hash = (hash ^ text.charAt(i)) * FNV_PRIME;
+    }
+    return mix(hash);
+  }
+
+  /** The same for text that is the first so many bytes of some UTF-8. */
+  public static long of(byte[] text, int length) {
+    long hash = FNV_BASIS;
+    for (int i = 0; i < length; i++) {
+      if (text[i] < 0) {
+        return of(new String(text, 0, length, UTF_8));
+      }
+      hash = (hash ^ text[i]) * FNV_PRIME;
     }
     return mix(hash);
   }

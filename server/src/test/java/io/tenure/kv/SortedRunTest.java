@@ -116,7 +116,7 @@ class SortedRunTest {
       buffer.add(new byte[] {'m'}, ALONE, number(2));
       buffer.deleteRange(STATE, new byte[] {'z'});
       buffer.add(new byte[] {'n'}, ALONE, number(2));
-      buffer.addExpiring(result(2), number(2));
+      addExpiring(buffer, result(2), number(2));
       database.writeToFiles(buffer);
 
       for (int merges = 0; merges < 2; merges++) {
@@ -211,7 +211,7 @@ class SortedRunTest {
   private static WriteBuffer commit(int index) {
     var buffer = new WriteBuffer();
     buffer.add(STATE, ALONE, number(index));
-    buffer.addExpiring(result(index), number(index));
+    addExpiring(buffer, result(index), number(index));
     buffer.add(RocksTable.APPLIED_KEY, ALONE, number(index));
     return buffer;
   }
@@ -222,5 +222,11 @@ class SortedRunTest {
 
   private static byte[] number(int index) {
     return new byte[] {0, 0, 0, 0, 0, 0, 0, (byte) index};
+  }
+
+  static void addExpiring(WriteBuffer buffer, byte[] key, byte[] value) {
+    Row row = new Row().add(key).shareValue(value);
+    row.isExpiring = true;
+    buffer.add(row);
   }
 }

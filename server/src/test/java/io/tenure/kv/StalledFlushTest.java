@@ -45,7 +45,7 @@ class StalledFlushTest {
             .until(() -> Files.exists(folder.resolve("checkpoint.tmp")));
 
         WriteBuffer both = withState(2);
-        both.addExpiring(KEY_RECORD, new byte[] {2});
+        SortedRunTest.addExpiring(both, KEY_RECORD, new byte[] {2});
         database.write(both);
         db.continueBackgroundWork();
         made.join();

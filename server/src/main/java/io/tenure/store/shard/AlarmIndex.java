@@ -7,7 +7,6 @@ import io.tenure.kv.Table;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Lease;
-import io.tenure.wire.LeaseOrBuilder;
 import io.tenure.wire.OutboxHead;
 import io.tenure.wire.StateKeys;
 import java.nio.ByteBuffer;
@@ -64,21 +63,24 @@ final class AlarmIndex {
   }
 
   /** Follows the writes of one commit, and notes on the lease where the object's row is. */
-  void update(String object, Commit commit, Lease.Builder lease) {
-    long beforeMillis = wakeMillis(lease);
+  void update(Commit commit, OpenLease lease) {
+    long beforeMillis = wakeMillis(lease.alarmMillis, lease.outboxMillis);
     if (commit.deletesObject()) {
-      lease.clearAlarmMillis();
+      lease.alarmMillis = 0;
     }
     for (Entry write : commit.systemWrites()) {
       if (write.getKey().equals(StateKeys.ALARMS)) {
-        lease.setAlarmMillis(
-            write.hasValue() ? write.getValue().asReadOnlyByteBuffer().getLong() : 0);
+        lease.alarmMillis =
+            write.hasValue() ? write.getValue().asReadOnlyByteBuffer().getLong() : 0;
       } else if (write.getKey().equals(StateKeys.OUTBOX_HEAD)) {
-        lease.setOutboxMillis(Records.parse(OutboxHead.parser(), write.getValue()).getWakeMillis());
+        lease.outboxMillis = Records.parse(OutboxHead.parser(), write.getValue()).getWakeMillis();
       }
     }
-    raiseOutboxBoundTo(lease.getOutboxMillis());
-    move(object, beforeMillis, wakeMillis(lease));
+    raiseOutboxBoundTo(lease.outboxMillis);
+    long afterMillis = wakeMillis(lease.alarmMillis, lease.outboxMillis);
+    if (afterMillis != beforeMillis) {
+      move(lease.object(), beforeMillis, afterMillis);
+    }
   }
 
   /** Gives an imported object the row that its lease names. */
@@ -93,16 +95,16 @@ final class AlarmIndex {
   }
 
   /** The time of the object's row, or 0 if it has none. */
-  private static long wakeMillis(LeaseOrBuilder lease) {
-    long alarm = lease.getAlarmMillis();
-    long outbox = lease.getOutboxMillis();
+  private static long wakeMillis(Lease lease) {
+    return wakeMillis(lease.getAlarmMillis(), lease.getOutboxMillis());
+  }
+
+  private static long wakeMillis(long alarm, long outbox) {
     return alarm == 0 || outbox == 0 ? Math.max(alarm, outbox) : Math.min(alarm, outbox);
   }
 
   private void move(String object, long fromMillis, long toMillis) {
-    if (fromMillis == toMillis) {
-      return;
-    }
+
     if (fromMillis != 0) {
       table.putIn(Rows.alarms(), position(fromMillis, object), null);
     }

@@ -2,6 +2,7 @@ package io.tenure.store.shard;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.kv.Row;
 import io.tenure.kv.Table;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
@@ -31,41 +32,55 @@ final class Contents {
   }
 
   /** Notes on the lease what it has to know of the object's state and events. */
-  void write(String object, Commit commit, Lease.Builder lease) {
+  void write(Commit commit, OpenLease lease) {
     if (commit.deletesObject()) {
-      lease.setLastEvent(Math.max(lease.getLastEvent(), commit.rare().getSkipsEventsThrough()));
-      delete(object, lease);
+      lease.lastEvent = Math.max(lease.lastEvent, commit.rare().getSkipsEventsThrough());
+      delete(lease);
     }
-    for (KeyRange keys : commit.rare().getClearsList()) {
-      state.clear(object, keys.getFrom(), keys.getTo(), lease);
+    for (int i = 0; i < commit.rare().getClearsCount(); i++) {
+      KeyRange keys = commit.rare().getClears(i);
+      state.clear(keys.getFrom(), keys.getTo(), lease);
     }
-    state.write(object, commit, lease);
-    long number = lease.getLastEvent();
-    lease.setLastEvent(number + commit.eventCount());
+    state.write(commit, lease);
+    if (commit.eventCount() > 0) {
+      addEvents(commit, lease);
+    }
+  }
+
+  private void addEvents(Commit commit, OpenLease lease) {
     for (Commit.Parts event = commit.parts(); event.nextEvent(); ) {
-      byte[] events = Rows.events(object);
-      table.putIn(events, Rows.event(++number), event.copyOfValue().toByteArray());
+      long number = ++lease.lastEvent;
+      table.put(
+          eventRow(lease, number).shareValue(event.bytes(), event.keyEnd(), event.valueEnd()));
       if (number > eventsKept) {
-        table.putIn(events, Rows.event(number - eventsKept), null);
+        table.put(eventRow(lease, number - eventsKept));
       }
     }
   }
 
+  private Row eventRow(OpenLease lease, long number) {
+    return Rows.events(table.newRow(), lease.key).addLong(number);
+  }
+
   /** The lease stays, so that epochs and event numbers go on from where they were. */
-  private void delete(String object, Lease.Builder lease) {
-    state.clearAll(object, lease);
-    if (lease.getLastEvent() > lease.getLastDeletedEvent()) {
-      table.deleteRangeIn(Rows.events(object), Rows.event(0), Rows.event(lease.getLastEvent() + 1));
-      lease.setLastDeletedEvent(lease.getLastEvent());
+  private void delete(OpenLease lease) {
+    state.clearAll(lease);
+    deleteEvents(lease);
+  }
+
+  private void deleteEvents(OpenLease lease) {
+    if (lease.lastEvent > lease.lastDeletedEvent) {
+      table.deleteRangeIn(
+          Rows.events(lease.object()), Rows.event(0), Rows.event(lease.lastEvent + 1));
+      lease.lastDeletedEvent = lease.lastEvent;
     }
   }
 
   /** Deletes every row of state and every event, for an object that lives in another shard. */
   void erase(String object, Lease lease) {
-    state.clear(object, ByteString.EMPTY, StateKeys.END, lease.toBuilder());
-    if (lease.getLastEvent() > lease.getLastDeletedEvent()) {
-      table.deleteRangeIn(Rows.events(object), Rows.event(0), Rows.event(lease.getLastEvent() + 1));
-    }
+    OpenLease erased = OpenLease.of(object, lease);
+    state.clear(ByteString.EMPTY, StateKeys.END, erased);
+    deleteEvents(erased);
   }
 
   /**

@@ -39,16 +39,18 @@ final class DeadLetterIndex {
   }
 
   /** Follows the writes of one commit, once they are in the object's state. */
-  void update(String object, Commit commit, Lease.Builder lease) {
-    if (!lease.getHasLastingRows()) {
+  void update(Commit commit, OpenLease lease) {
+    if (!lease.hasLastingRows) {
       return;
     }
     for (Entry write : commit.systemWrites()) {
       if (write.getKey().equals(StateKeys.DEAD_LETTER_HEAD)) {
         DeadLetterHead head = Records.parse(DeadLetterHead.parser(), write.getValue());
-        remove(object, lease);
-        lease.setDeadLetters(head.getLetters()).setAreDeadLettersFull(head.getIsFull());
-        change(object, lease, 1);
+        Lease.Builder next = lease.toMessage().toBuilder();
+        remove(lease.object(), next);
+        next.setDeadLetters(head.getLetters()).setAreDeadLettersFull(head.getIsFull());
+        change(lease.object(), next, 1);
+        lease.load(next.build());
       }
     }
   }

@@ -1,10 +1,16 @@
 package io.tenure.store.shard;
 
+import static io.tenure.store.shard.StoredFields.addBytes;
+import static io.tenure.store.shard.StoredFields.addFixed;
+import static io.tenure.store.shard.StoredFields.addNumber;
+
 import com.google.protobuf.ByteString;
 import io.tenure.group.Records;
+import io.tenure.kv.Row;
 import io.tenure.kv.Table;
 import io.tenure.legacy.EarlierFormats;
 import io.tenure.wire.CallerKeys;
+import io.tenure.wire.CommitKey;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;
@@ -48,9 +54,6 @@ final class KeyRecords {
   private final HashedKeys hashed;
   private final Function<String, Lease> leases;
 
-  /** It is used again for each record, since a builder is larger than most records are. */
-  private final KeyRecord.Builder stored = KeyRecord.newBuilder();
-
   private KeyClock clock;
   private boolean mayHash;
   private boolean tracksDroppedKeys;
@@ -78,64 +81,64 @@ final class KeyRecords {
   }
 
   /** Stores the record, and notes on the lease what a host needs in order to skip lookups. */
-  void add(String object, KeyRecord record, Lease.Builder lease) {
-    for (KeyRecord marker : CallerKeys.markersOf(record)) {
-      add(object, marker, lease);
+  void add(CommitKey key, OpenLease lease) {
+    if (!key.rest().getMarkerKey().isEmpty()) {
+      CallerKeys.markersOf(key.toRecord()).forEach(marker -> add(CommitKey.of(marker), lease));
     }
     noteDoubtfulKeys(lease);
-    String key = record.getKey();
-    int resultBytes = record.getValue().size();
-    if (resultBytes > Math.max(Keys.TINY_RESULT_BYTES, lease.getLargestResultBytes())) {
-      lease.setLargestResultBytes(resultBytes);
+    int resultBytes = key.resultEnd() - key.resultStart();
+    if (resultBytes > Math.max(Keys.TINY_RESULT_BYTES, lease.largestResultBytes)) {
+      lease.largestResultBytes = resultBytes;
     }
-    long keyMillis = Keys.timeOf(key);
-    if (record.getStatus() == Status.KEY_EXPIRED) {
-      keepRefusing(object, key, lease);
+    if (key.statusValue() == Status.KEY_EXPIRED_VALUE) {
+      keepRefusing(key.text(), lease);
       return;
     }
+    long keyMillis = key.millis();
     long presentMillis =
-        clock.getNowMillis() == 0
-            ? record.getRecordedMillis()
-            : KeyClockKeeper.latestNextMillis(clock);
-    if (keyMillis == Keys.NO_TIME && mayHash && HashedKeys.isFinal(record)) {
-      lease.setHasOpaqueKeys(true);
-      addHashed(object, hashed.hashOf(key), record, presentMillis, table::putExpiring);
-      return;
-    } else if (keyMillis == Keys.NO_TIME) {
-      lease.setHasOpaqueKeys(true);
-      byte[] mark = ByteBuffer.allocate(Long.BYTES).putLong(presentMillis).array();
-      table.put(Rows.keyMark(object, key), mark);
-      file(
-          Rows.markedKeyResult(presentMillis, object, key),
-          presentMillis,
-          record,
-          table::putExpiring);
+        clock.getNowMillis() == 0 ? key.recordedMillis() : KeyClockKeeper.latestNextMillis(clock);
+    if (keyMillis == Keys.NO_TIME) {
+      addOpaque(key, presentMillis, lease);
       return;
     }
-    lease.setNewestKeyMillis(Math.max(lease.getNewestKeyMillis(), keyMillis));
-    byte[] row = Rows.keyResult(keyMillis, object, key);
+    lease.newestKeyMillis = Math.max(lease.newestKeyMillis, keyMillis);
+    Row row = Rows.keyResult(table.newRow(), lease.key, key);
     if (keyMillis > presentMillis + KeyClockKeeper.windowMillis(clock)) {
-      table.put(row, KeyRecord.newBuilder().setFiledMillis(presentMillis).build().toByteArray());
-      file(
-          Rows.markedKeyResult(presentMillis, object, key),
-          presentMillis,
+      table.put(
+          row.shareValue(
+              KeyRecord.newBuilder().setFiledMillis(presentMillis).build().toByteArray()));
+      fileMarked(lease.object(), key, presentMillis, /* isInOrder= */ true);
+    } else {
+      file(row, keyMillis, key, Math.abs(keyMillis - key.recordedMillis()) <= IN_ORDER_MILLIS);
+    }
+  }
+
+  private void addOpaque(CommitKey key, long presentMillis, OpenLease lease) {
+    KeyRecord record = key.toRecord();
+    lease.hasOpaqueKeys = true;
+    if (mayHash && HashedKeys.isFinal(record)) {
+      addHashed(
+          lease.object(),
+          hashed.hashOf(record.getKey()),
           record,
+          presentMillis,
           table::putExpiring);
     } else {
-      boolean isInOrder = Math.abs(keyMillis - record.getRecordedMillis()) <= IN_ORDER_MILLIS;
-      file(row, keyMillis, record, isInOrder ? table::putExpiring : table::put);
+      byte[] mark = ByteBuffer.allocate(Long.BYTES).putLong(presentMillis).array();
+      table.put(Rows.keyMark(lease.object(), record.getKey()), mark);
+      fileMarked(lease.object(), key, presentMillis, /* isInOrder= */ true);
     }
   }
 
   /** To be called before the object's newest key changes. */
-  private void noteDoubtfulKeys(Lease.Builder lease) {
+  private void noteDoubtfulKeys(OpenLease lease) {
     long untilMillis = clock.getRefusedUntilMillis();
     if (untilMillis <= clock.getHorizonMillis()) {
-      lease.clearNewestDoubtfulKeyMillis().clearDoubtedUntilMillis();
-    } else if (tracksDroppedKeys && lease.getDoubtedUntilMillis() != untilMillis) {
-      lease
-          .setNewestDoubtfulKeyMillis(lease.getNewestKeyMillis())
-          .setDoubtedUntilMillis(untilMillis);
+      lease.newestDoubtfulKeyMillis = 0;
+      lease.doubtedUntilMillis = 0;
+    } else if (tracksDroppedKeys && lease.doubtedUntilMillis != untilMillis) {
+      lease.newestDoubtfulKeyMillis = lease.newestKeyMillis;
+      lease.doubtedUntilMillis = untilMillis;
     }
   }
 
@@ -158,20 +161,20 @@ final class KeyRecords {
    * The horizon may go back, and the key would then be taken for new. Noting the refusal does not
    * count as forgetting, or it would pin a clock that is wrong.
    */
-  private void keepRefusing(String object, String key, Lease.Builder lease) {
+  private void keepRefusing(String key, OpenLease lease) {
     long keyMillis = Keys.timeOf(key);
     if (keyMillis == Keys.NO_TIME || (hasForgotten(clock) && !tracksDroppedKeys)) {
       return;
     }
     if (hasForgotten(clock) && keyMillis < clock.getHorizonMillis()) {
       // This is enough to make it doubtful if the horizon goes back.
-      lease.setNewestKeyMillis(Math.max(lease.getNewestKeyMillis(), keyMillis));
+      lease.newestKeyMillis = Math.max(lease.newestKeyMillis, keyMillis);
       return;
     }
-    byte[] row = Rows.keyResult(keyMillis, object, key);
+    byte[] row = Rows.keyResult(keyMillis, lease.object(), key);
     if (table.get(row) == null) {
       table.put(row, KeyRecord.newBuilder().setStatus(Status.KEY_EXPIRED).build().toByteArray());
-      lease.setNewestKeyMillis(Math.max(lease.getNewestKeyMillis(), keyMillis));
+      lease.newestKeyMillis = Math.max(lease.newestKeyMillis, keyMillis);
     }
   }
 
@@ -192,20 +195,36 @@ final class KeyRecords {
     }
   }
 
-  private void file(byte[] row, long millis, KeyRecord record, BiConsumer<byte[], byte[]> put) {
+  private void fileMarked(String object, CommitKey key, long millis, boolean isInOrder) {
+    file(
+        table.newRow().add(Rows.markedKeyResult(millis, object, key.text())),
+        millis,
+        key,
+        isInOrder);
+  }
+
+  /** The row's value is the key's record, without the key, its markers and its time. */
+  private void file(Row row, long millis, CommitKey key, boolean isInOrder) {
     noteKeyAt(millis);
-    if (millis >= clock.getHorizonMillis()) {
-      put.accept(
-          row,
-          stored
-              .clear()
-              .mergeFrom(record)
-              .clearKey()
+    if (millis < clock.getHorizonMillis()) {
+      return;
+    }
+    row.beginValue();
+    addFixed(row, KeyRecord.FINGERPRINT_FIELD_NUMBER, key.fingerprint());
+    addNumber(row, KeyRecord.STATUS_FIELD_NUMBER, key.statusValue());
+    addBytes(row, KeyRecord.VALUE_FIELD_NUMBER, key.bytes(), key.resultStart(), key.resultEnd());
+    if (key.rest().getSerializedSize() > 0) {
+      row.add(
+          CommitKey.restOf(key.rest())
               .clearMarkerKey()
               .clearTokenMarkerKey()
-              .clearRecordedMillis()
               .build()
               .toByteArray());
+    }
+    if (isInOrder) {
+      table.putExpiring(row);
+    } else {
+      table.put(row);
     }
   }
 
@@ -279,8 +298,8 @@ final class KeyRecords {
     byte[] mark = ByteBuffer.allocate(Long.BYTES).putLong(filedMillis).array();
     table.put(Rows.keyMark(object, key.getKey()), mark);
     if (key.hasResult()) {
-      file(
-          Rows.markedKeyResult(filedMillis, object, key.getKey()), filedMillis, record, table::put);
+      CommitKey result = CommitKey.of(record.toBuilder().setKey(key.getKey()).build());
+      fileMarked(object, result, filedMillis, /* isInOrder= */ false);
     }
   }
 

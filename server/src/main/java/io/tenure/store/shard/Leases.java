@@ -1,81 +1,72 @@
 package io.tenure.store.shard;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.group.Records;
+import io.tenure.kv.Row;
 import io.tenure.kv.Table;
 import io.tenure.wire.Lease;
-import io.tenure.wire.LeaseOrBuilder;
 import io.tenure.wire.Operations.Step;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** Every object's lease. Each commit is checked against one, so the recent ones stay in memory. */
 final class Leases {
-  private static final byte[] ALONE = {};
-
-  /** A lease that the entry which is being applied has looked at. */
-  private static final class Open {
-    byte[] row;
-    Lease.Builder lease;
-    boolean isChanged;
-  }
+  private static final byte[] NONE = {};
 
   private final Table table;
-  private final RowCache cache;
-  private Map<String, Open> open = new HashMap<>();
+  private final LeaseCache cache;
+  private final OpenLeases open = new OpenLeases();
+  private final List<OpenLease> ofSteps = new ArrayList<>();
 
   Leases(Table table, LongSupplier cacheBytes) {
     this.table = table;
-    this.cache = new RowCache(cacheBytes);
+    this.cache = new LeaseCache(cacheBytes);
   }
 
   /** As the entry that is being applied has left it so far. */
   Lease of(String object) {
-    return open(object).lease.build();
+    return loaded(open.named(object)).toMessage();
   }
 
-  /** The same without a copy, so it follows later edits. */
-  LeaseOrBuilder view(String object) {
-    return open(object).lease;
-  }
-
-  /** Changes to the result are changes to the lease, until the entry ends. */
-  Lease.Builder edit(String object) {
-    Open held = open(object);
-    held.isChanged = true;
-    return held.lease;
-  }
-
-  /** Looks at the leases that a batch will need, which is quicker for all together. */
-  void openAll(List<Step> operations) {
-    byte[][] rows = new byte[operations.size()][];
-    Arrays.setAll(rows, i -> Rows.lease(operations.get(i).object()));
-    cache.prefetch(rows);
-    for (int i = 0; i < rows.length; i++) {
-      String object = operations.get(i).object();
-      if (operations.get(i).isCommit() && !open.containsKey(object)) {
-        open(object, rows[i]);
+  /**
+   * The lease for each of a batch's operations, until the next call. Finding them is quicker for
+   * all together. One that is changed must be marked so.
+   */
+  List<OpenLease> openAll(List<Step> steps) {
+    int first = open.count();
+    ofSteps.clear();
+    for (Step step : steps) {
+      ofSteps.add(
+          step.isCommit()
+              ? open.named(step.bytes(), step.nameStart(), step.nameEnd())
+              : open.named(step.object()));
+    }
+    for (int from = first; from < open.count(); from += LeaseCache.MOST_PREFETCHED) {
+      cache.prefetch(open, from, Math.min(from + LeaseCache.MOST_PREFETCHED, open.count()));
+    }
+    for (int i = 0; i < steps.size(); i++) {
+      if (steps.get(i).isCommit()) {
+        loaded(ofSteps.get(i));
       }
     }
+    return ofSteps;
   }
 
   /** As of the last commit. */
   Lease committed(String object) {
-    return read(Rows.lease(object));
+    byte[] cached = cache.get(LeaseKey.of(object));
+    return cached != null ? Records.parse(Lease.parser(), cached) : readPastTheCache(object);
   }
 
   /** The same, for a lease that an entry will soon need. */
   Lease keepCommitted(String object) {
-    byte[] row = Rows.lease(object);
-    byte[] value = cache.get(row);
+    LeaseKey key = LeaseKey.of(object);
+    byte[] value = cache.get(key);
     if (value == null) {
-      value = Objects.requireNonNullElse(table.get(row), new byte[0]);
-      cache.put(row, value);
+      value = stored(key);
+      cache.put(key, value, 0, value.length);
     }
     return Records.parse(Lease.parser(), value);
   }
@@ -83,7 +74,7 @@ final class Leases {
   /** Reading a row leaves it in the table's own cache. */
   void fetchAhead(List<String> objects) {
     List<byte[]> rows =
-        objects.stream().map(Rows::lease).filter(row -> cache.get(row) == null).toList();
+        objects.stream().filter(it -> cache.get(LeaseKey.of(it)) == null).map(Rows::lease).toList();
     if (!rows.isEmpty()) {
       table.readAside(() -> rows.forEach(table::get));
     }
@@ -101,51 +92,35 @@ final class Leases {
 
   /** An empty lease deletes the row. */
   void put(String object, Lease lease) {
-    Open held = open(object);
-    held.lease = lease.toBuilder();
+    OpenLease held = open.named(object);
+    held.load(lease);
     held.isChanged = true;
   }
 
   /** To be called just before the table commits. */
   void stage() {
-    for (Open held : open.values()) {
-      if (held.isChanged) {
-        byte[] value = held.lease.build().toByteArray();
-        table.putIn(held.row, ALONE, value.length == 0 ? null : value);
-        cache.put(held.row, value);
+    for (int i = 0; i < open.count(); i++) {
+      OpenLease lease = open.get(i);
+      if (lease.isChanged) {
+        Row row = Rows.lease(table.newRow(), lease.key).beginValue();
+        lease.addTo(row);
+        table.put(row.valueStart() < row.valueEnd() ? row : Rows.lease(table.newRow(), lease.key));
+        cache.put(lease.key, row.valueBytes(), row.valueStart(), row.valueEnd());
       }
     }
-    // A map that is cleared stays as large as it ever was, and takes that long to go through.
-    open = HashMap.newHashMap(open.size());
+    open.clear();
+    ofSteps.clear();
   }
 
-  private Open open(String object) {
-    Open held = open.get(object);
-    return held != null ? held : open(object, Rows.lease(object));
-  }
-
-  private Open open(String object, byte[] row) {
-    var held = new Open();
-    held.row = row;
-    held.lease = Lease.newBuilder();
-    byte[] stored = find(row);
-    if (stored != null) {
-      try {
-        held.lease.mergeFrom(stored);
-      } catch (InvalidProtocolBufferException e) {
-        throw new IllegalStateException("a stored record is unreadable", e);
-      }
+  private OpenLease loaded(OpenLease lease) {
+    if (!lease.isLoaded && !cache.tryToLoad(lease)) {
+      byte[] stored = stored(lease.key);
+      lease.load(stored, 0, stored.length);
     }
-    open.put(object, held);
-    return held;
+    return lease;
   }
 
-  private Lease read(byte[] row) {
-    return Records.parse(Lease.parser(), find(row));
-  }
-
-  private byte[] find(byte[] row) {
-    byte[] cached = cache.get(row);
-    return cached != null ? cached : table.get(row);
+  private byte[] stored(LeaseKey key) {
+    return Objects.requireNonNullElse(table.get(Rows.lease(new Row(), key).copyOfKey()), NONE);
   }
 }

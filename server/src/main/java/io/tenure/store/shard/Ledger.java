@@ -7,15 +7,12 @@ import io.tenure.wire.Claim;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Lease;
-import io.tenure.wire.LeaseOrBuilder;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Operations.Step;
 import io.tenure.wire.Shares;
 import io.tenure.wire.TenancyRecord;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -30,6 +27,9 @@ import java.util.stream.IntStream;
  * sequence. No rule reads a clock, so every replica reaches the same verdict.
  */
 final class Ledger {
+  /** In place of a sequence: the tenancy does not hold the lease, or cannot know that it does. */
+  private static final long NOWHERE = -1;
+
   final Tenancies tenancies;
   final Contents contents;
   final KeyRecords keys;
@@ -47,6 +47,7 @@ final class Ledger {
   final ServedDeadLetters servedDeadLetters;
   final Leases leases;
   final Heirs heirs;
+  private long judgedBatches;
 
   Ledger(Table untapped, int eventsKept, LongSupplier leaseCacheBytes) {
     this.tap = new TappedTable(untapped);
@@ -96,19 +97,20 @@ final class Ledger {
     if (!BatchCheck.canBeApplied(steps)) {
       return Verdict.FENCED;
     }
-    leases.openAll(steps);
-    if (!passesFence(steps, tenancy)) {
+    List<OpenLease> opened = leases.openAll(steps);
+    if (!passesFence(steps, opened, tenancy)) {
       return Verdict.FENCED;
     }
     tenancies.renew(tenancy, batch.getNumber());
-    for (Step step : steps) {
-      String object = step.object();
-      Operation operation = step.other();
+    for (int i = 0; i < steps.size(); i++) {
+      Step step = steps.get(i);
       if (step.isCommit()) {
-        assertFenced(object, batch.getTenancy(), step.commit());
-        write(object, step.commit());
+        assertFenced(opened.get(i), batch.getTenancy(), step.commit());
+        write(opened.get(i), step.commit());
         continue;
       }
+      String object = step.object();
+      Operation operation = step.other();
       switch (operation.getKindCase()) {
         case CLAIM -> claim(object, batch.getTenancy(), operation.getClaim());
         case RELEASE -> release(object, batch.getTenancy(), operation.getRelease().getEpoch());
@@ -122,48 +124,39 @@ final class Ledger {
     return Verdict.APPLIED;
   }
 
-  /** Where an object's commits have got to within one batch. */
-  private record Position(long epoch, long sequence) {
-    /** The tenancy does not hold the lease, or cannot know that it does. */
-    static final Position NOWHERE = new Position(-1, -1);
-
-    boolean isFollowedBy(Commit commit) {
-      return sequence >= 0 && commit.epoch() == epoch && commit.sequence() == sequence + 1;
-    }
-  }
-
-  private boolean passesFence(List<Step> steps, TenancyRecord tenancy) {
-    Map<String, Position> reached = HashMap.newHashMap(steps.size());
-    for (Step step : steps) {
-      String object = step.object();
+  /** It notes on each lease where the object's commits have got to within this batch. */
+  private boolean passesFence(List<Step> steps, List<OpenLease> opened, TenancyRecord tenancy) {
+    judgedBatches++;
+    for (int i = 0; i < steps.size(); i++) {
+      Step step = steps.get(i);
+      OpenLease open = opened.get(i);
+      boolean isFirst = open.judgedBatch != judgedBatches;
+      open.judgedBatch = judgedBatches;
       long inheritedEpoch = step.other().getClaim().getInheritedEpoch();
-      Position position = reached.get(object);
-      Commit commit = step.commit();
-      if (commit != null) {
-        if (!(position != null ? position : positionOf(object, tenancy)).isFollowedBy(commit)) {
+      if (step.isCommit()) {
+        if (isFirst) {
+          open.reachedEpoch = open.epoch;
+          open.reachedSequence = open.tenancy == tenancy.getId() ? open.sequence : NOWHERE;
+        }
+        if (open.reachedSequence < 0
+            || step.commit().epoch() != open.reachedEpoch
+            || step.commit().sequence() != ++open.reachedSequence) {
           return false;
         }
-        reached.put(object, new Position(commit.epoch(), commit.sequence()));
       } else if (inheritedEpoch != 0) {
-        Lease lease = leases.of(object);
-        if (position != null
-            || !inherits(tenancy, object, lease)
+        Lease lease = leases.of(step.object());
+        if (!isFirst
+            || !inherits(tenancy, step.object(), lease)
             || inheritedEpoch != nextEpoch(lease, tenancy)) {
           return false;
         }
-        reached.put(object, new Position(inheritedEpoch, lease.getSequence()));
+        open.reachedEpoch = inheritedEpoch;
+        open.reachedSequence = lease.getSequence();
       } else {
-        reached.put(object, Position.NOWHERE);
+        open.reachedSequence = NOWHERE;
       }
     }
     return true;
-  }
-
-  private Position positionOf(String object, TenancyRecord tenancy) {
-    LeaseOrBuilder lease = leases.view(object);
-    return lease.getTenancy() == tenancy.getId()
-        ? new Position(lease.getEpoch(), lease.getSequence())
-        : Position.NOWHERE;
   }
 
   private boolean inherits(TenancyRecord tenancy, String object, Lease lease) {
@@ -231,32 +224,30 @@ final class Ledger {
   }
 
   /** The fence judges a whole batch beforehand. This checks each commit as its turn comes. */
-  private void assertFenced(String object, long tenancy, Commit commit) {
-    assert leases.view(object).getTenancy() == tenancy : "only the holder of the lease writes";
-    assert leases.view(object).getEpoch() == commit.epoch() : "a commit has the lease's epoch";
-    assert leases.view(object).getSequence() + 1 == commit.sequence()
-        : "an object's commits have no gap";
-    assert leases.view(object).getMovedTo() == 0 && !shares.isGone(object)
+  private void assertFenced(OpenLease lease, long tenancy, Commit commit) {
+    assert lease.tenancy == tenancy : "only the holder of the lease writes";
+    assert lease.epoch == commit.epoch() : "a commit has the lease's epoch";
+    assert lease.sequence + 1 == commit.sequence() : "an object's commits have no gap";
+    assert lease.toMessage().getMovedTo() == 0 && !shares.isGone(lease.object())
         : "nothing is written to an object that has left";
   }
 
-  private void write(String object, Commit commit) {
-    Lease.Builder next = leases.edit(object).setSequence(commit.sequence());
-    contents.write(object, commit, next);
-    alarms.update(object, commit, next);
-    names.update(object, commit, next);
-    deadLetters.update(object, commit, next);
+  private void write(OpenLease lease, Commit commit) {
+    lease.isChanged = true;
+    lease.sequence = commit.sequence();
+    contents.write(commit, lease);
+    alarms.update(commit, lease);
+    names.update(commit, lease);
+    deadLetters.update(commit, lease);
     if (commit.hasKey()) {
-      keys.add(object, commit.key().toRecord(), next);
+      keys.add(commit.key(), lease);
     }
-    if (commit.rare().getHasNoOldKeys()) {
-      next.setHasNoOldKeys(true);
-    }
+    lease.hasNoOldKeys |= commit.rare().getHasNoOldKeys();
     if (commit.rare().hasStrikes()) {
-      next.setStrikes(commit.rare().getStrikes());
+      lease.load(lease.toMessage().toBuilder().setStrikes(commit.rare().getStrikes()).build());
     }
-    if (next.getLeavingTo() != 0) {
-      moves.note(object, next, commit.copy());
+    if (lease.leavingTo != 0) {
+      moves.note(lease.object(), lease.toMessage(), commit.copy());
     }
   }
 

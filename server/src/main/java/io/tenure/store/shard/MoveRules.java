@@ -316,12 +316,14 @@ final class MoveRules {
     ledger.importer.addRows(piece.getRowsList());
     ledger.keys.adoptMarks(object, piece.getKeyHashes());
     piece.getKeysList().forEach(key -> ledger.keys.adopt(object, key));
+    OpenLease arriving = OpenLease.of(object, next.build());
     for (Commit commit : commitsOf(piece)) {
-      ledger.contents.write(object, commit, next);
+      ledger.contents.write(commit, arriving);
       if (commit.hasKey()) {
-        ledger.keys.add(object, commit.key().toRecord(), next);
+        ledger.keys.add(commit.key(), arriving);
       }
     }
+    next = arriving.toMessage().toBuilder();
     if (piece.getNumber() > 1 && piece.hasLease()) {
       next = arriving(next, piece);
     }

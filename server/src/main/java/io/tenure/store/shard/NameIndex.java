@@ -32,20 +32,20 @@ record NameIndex(Table table) {
   private static final ByteString AFTER_TEXT = ByteString.copyFrom(new byte[] {(byte) 0xff});
 
   /** An object is listed from its first write or event until it is deleted. */
-  void update(String object, Commit commit, Lease.Builder lease) {
-    if (lease.getHasLastingRows()) {
-      updatePrepared(object, commit, lease);
+  void update(Commit commit, OpenLease lease) {
+    if (lease.hasLastingRows) {
+      updatePrepared(commit, lease);
     }
-    if (lease.getIsListed() && !commit.deletesObject()) {
+    if (lease.isListed && !commit.deletesObject()) {
       return;
     }
     boolean exists =
         writesState(commit)
             || (commit.eventCount() > 0 && !commit.deletesObject())
             || commit.rare().getEmitsAfterDeletion();
-    if (exists != lease.getIsListed()) {
-      table.putIn(Rows.names(), object.getBytes(UTF_8), exists ? NO_VALUE : null);
-      lease.setIsListed(exists);
+    if (exists != lease.isListed) {
+      table.putIn(Rows.names(), lease.object().getBytes(UTF_8), exists ? NO_VALUE : null);
+      lease.isListed = exists;
     }
   }
 
@@ -58,11 +58,11 @@ record NameIndex(Table table) {
     return false;
   }
 
-  private void updatePrepared(String object, Commit commit, Lease.Builder lease) {
+  private void updatePrepared(Commit commit, OpenLease lease) {
     for (Entry write : commit.systemWrites()) {
       if (write.getKey().byteAt(0) == StateKeys.PREPARED) {
-        lease.setPreparedSequence(write.hasValue() ? commit.sequence() : 0);
-        putPrepared(object, lease.getPreparedSequence());
+        lease.preparedSequence = write.hasValue() ? commit.sequence() : 0;
+        putPrepared(lease.object(), lease.preparedSequence);
         return;
       }
     }

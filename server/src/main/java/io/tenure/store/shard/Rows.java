@@ -3,7 +3,9 @@ package io.tenure.store.shard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import io.tenure.kv.Row;
 import io.tenure.kv.Table;
+import io.tenure.wire.CommitKey;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.Keys;
 import java.nio.ByteBuffer;
@@ -114,17 +116,29 @@ final class Rows {
   }
 
   static byte[] lease(String object) {
-    return start(LEASE, object, 0).array();
+    return lease(new Row(), LeaseKey.of(object)).copyOfKey();
+  }
+
+  static Row lease(Row row, LeaseKey object) {
+    return object.addTo(row.addByte(LEASE).addShort(object.size));
   }
 
   /** A series, by the object's own keys. */
   static byte[] state(String object) {
-    return series('s', object);
+    return state(new Row(), LeaseKey.of(object)).copyOfKey();
+  }
+
+  static Row state(Row row, LeaseKey object) {
+    return series(row, 's', object);
   }
 
   /** A series, by {@link #event}. */
   static byte[] events(String object) {
-    return series('e', object);
+    return events(new Row(), LeaseKey.of(object)).copyOfKey();
+  }
+
+  static Row events(Row row, LeaseKey object) {
+    return series(row, 'e', object);
   }
 
   static byte[] event(long number) {
@@ -168,6 +182,16 @@ final class Rows {
     return result(millis, shortened(key), object);
   }
 
+  /** The same for the key in a commit. */
+  static Row keyResult(Row row, LeaseKey object, CommitKey key) {
+    if (!key.isPacked()) {
+      return row.add(keyResult(key.millis(), object.object(), key.text()));
+    }
+    int end = key.uuidStart() + CommitKey.UUID_BYTES;
+    row.addByte(KEY_RESULT).addLong(key.millis());
+    return object.addTo(row.add(key.bytes(), end - SHORTENED_KEY_BYTES, end));
+  }
+
   /** The result of a key that is not filed under a time of its own, and so is spelled out. */
   static byte[] markedKeyResult(long filedMillis, String object, String key) {
     return result(filedMillis, spelledOut(key), object);
@@ -205,15 +229,9 @@ final class Rows {
    * comes last, so that an object's events lie beside its state, which they mostly repeat: within
    * one block, compression stores the text once.
    */
-  private static byte[] series(char kind, String object) {
-    byte[] name = object.getBytes(UTF_8);
-    return ByteBuffer.allocate(1 + Integer.BYTES + Short.BYTES + name.length + 1)
-        .put((byte) SERIES)
-        .putInt((int) Hashes.of(object))
-        .putShort((short) name.length)
-        .put(name)
-        .put((byte) kind)
-        .array();
+  private static Row series(Row row, char kind, LeaseKey object) {
+    row.addByte(SERIES).addInt((int) Hashes.of(object.bytes, object.size)).addShort(object.size);
+    return object.addTo(row).addByte(kind).endSeries();
   }
 
   /** The length comes first, or one object's rows could pass for those of a longer name. */

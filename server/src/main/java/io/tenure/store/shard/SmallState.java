@@ -1,18 +1,16 @@
 package io.tenure.store.shard;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
+import io.tenure.group.Records;
+import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Page;
-import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 
 /**
- * Edits the state that lies in a lease: an encoded {@link Page} that has only entries, in the order
- * of their keys. Every replica does this for most writes, and decoding the page to encode it again
- * was a large part of the work.
+ * The state that lies in an {@link OpenLease}: an encoded {@link Page} that has only entries, in
+ * the order of their keys. Every replica changes it for most writes, so it is edited in place.
  */
 final class SmallState {
   /** Of all entries together, as they are encoded. */
@@ -20,48 +18,91 @@ final class SmallState {
 
   private static final byte ENTRY_TAG = tag(Page.ENTRIES_FIELD_NUMBER);
   private static final byte KEY_TAG = tag(Entry.KEY_FIELD_NUMBER);
+  private static final byte VALUE_TAG = tag(Entry.VALUE_FIELD_NUMBER);
 
-  private SmallState() {}
+  /** A tag, and the length of anything that fits. */
+  private static final int FIELD_HEADER_BYTES = 2;
 
-  /** The page after this write, or null if that would be too large. */
-  static ByteString after(ByteString page, Entry write) {
-    byte[] old = page.toByteArray();
-    byte[] key = write.getKey().toByteArray();
-    int totalBytes = write.hasValue() ? write.getSerializedSize() : 0;
+  byte[] bytes = new byte[0];
+  int size;
+
+  void load(byte[] page, int from, int to) {
+    size = to - from;
+    reserve(size);
+    System.arraycopy(page, from, bytes, 0, size);
+  }
+
+  List<Entry> entries() {
+    return Records.parse(Page.parser(), Arrays.copyOf(bytes, size)).getEntriesList();
+  }
+
+  void setEntries(List<Entry> entries) {
+    byte[] page = Page.newBuilder().addAllEntries(entries).build().toByteArray();
+    load(page, 0, page.length);
+  }
+
+  /** Returns false, and changes nothing, if the page would become too large. */
+  boolean tryToWrite(Commit.Parts write) {
+    int totalBytes = entryBytesOf(write);
     int endOfLower = 0;
     int startOfHigher = 0;
-    for (int at = 0; at < old.length; ) {
+    for (int at = 0; at < size; ) {
       // Only the largest length takes a second byte, and no key is that long.
-      int entryBytes = Byte.toUnsignedInt(old[at + 1]);
+      int entryBytes = Byte.toUnsignedInt(bytes[at + 1]);
       int entry = at + headerBytes(entryBytes);
-      int keyBytes = old[entry] == KEY_TAG ? old[entry + 1] : 0;
-      int order = Arrays.compareUnsigned(old, entry + 2, entry + 2 + keyBytes, key, 0, key.length);
+      int key = entry + FIELD_HEADER_BYTES;
+      int keyEnd = key + (bytes[entry] == KEY_TAG ? bytes[entry + 1] : 0);
+      int order =
+          Arrays.compareUnsigned(
+              bytes, key, keyEnd, write.bytes(), write.keyStart(), write.keyEnd());
       at = entry + entryBytes;
       endOfLower = order < 0 ? at : endOfLower;
       startOfHigher = order <= 0 ? at : startOfHigher;
       totalBytes += order == 0 ? 0 : entryBytes;
     }
-    return totalBytes > MOST_BYTES ? null : splice(old, endOfLower, write, startOfHigher);
+    if (totalBytes > MOST_BYTES) {
+      return false;
+    }
+    splice(endOfLower, write, startOfHigher);
+    return true;
   }
 
-  private static ByteString splice(byte[] old, int endOfLower, Entry write, int startOfHigher) {
-    int entryBytes = write.getSerializedSize();
-    int writtenBytes = write.hasValue() ? headerBytes(entryBytes) + entryBytes : 0;
-    int higherBytes = old.length - startOfHigher;
-    byte[] page = new byte[endOfLower + writtenBytes + higherBytes];
-    CodedOutputStream output = CodedOutputStream.newInstance(page);
-    try {
-      output.writeRawBytes(old, 0, endOfLower);
-      if (write.hasValue()) {
-        output.writeRawByte(ENTRY_TAG);
-        output.writeUInt32NoTag(entryBytes);
-        write.writeTo(output);
+  private static int entryBytesOf(Commit.Parts write) {
+    int fields = write.keyStart() == write.keyEnd() ? 1 : 2;
+    return write.hasValue() ? fields * FIELD_HEADER_BYTES + write.valueEnd() - write.keyStart() : 0;
+  }
+
+  private void splice(int endOfLower, Commit.Parts write, int startOfHigher) {
+    int entryBytes = entryBytesOf(write);
+    int end = endOfLower + (write.hasValue() ? headerBytes(entryBytes) + entryBytes : 0);
+    int higherBytes = size - startOfHigher;
+    size = end + higherBytes;
+    reserve(size);
+    System.arraycopy(bytes, startOfHigher, bytes, end, higherBytes);
+    if (write.hasValue()) {
+      bytes[endOfLower] = ENTRY_TAG;
+      bytes[endOfLower + 1] = (byte) entryBytes;
+      // The second byte of the largest length. Otherwise the entry overwrites it.
+      bytes[endOfLower + 2] = 1;
+      int at = end - entryBytes;
+      if (write.keyStart() < write.keyEnd()) {
+        at = putField(at, KEY_TAG, write.bytes(), write.keyStart(), write.keyEnd());
       }
-      output.writeRawBytes(old, startOfHigher, higherBytes);
-    } catch (IOException e) {
-      throw new AssertionError("the page has room for all of it", e);
+      putField(at, VALUE_TAG, write.bytes(), write.keyEnd(), write.valueEnd());
     }
-    return UnsafeByteOperations.unsafeWrap(page);
+  }
+
+  private int putField(int at, byte tag, byte[] source, int from, int to) {
+    bytes[at] = tag;
+    bytes[at + 1] = (byte) (to - from);
+    System.arraycopy(source, from, bytes, at + FIELD_HEADER_BYTES, to - from);
+    return at + FIELD_HEADER_BYTES + to - from;
+  }
+
+  private void reserve(int allBytes) {
+    if (bytes.length < allBytes) {
+      bytes = Arrays.copyOf(bytes, 2 * allBytes);
+    }
   }
 
   /** A tag and a length. As a varint, 128 is the bytes 128 and 1. */

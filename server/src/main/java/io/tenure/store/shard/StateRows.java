@@ -3,6 +3,7 @@ package io.tenure.store.shard;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.group.Records;
+import io.tenure.kv.Row;
 import io.tenure.kv.Table;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
@@ -23,46 +24,50 @@ record StateRows(Table table) {
   private static final Comparator<ByteString> ORDER =
       ByteString.unsignedLexicographicalComparator();
 
-  void write(String object, Commit commit, Lease.Builder lease) {
-    for (Entry write : commit.copyOfWrites()) {
-      if (!isEager(write.getKey())) {
-        lease.setHasLazyRows(true);
-        lease.setHasLastingRows(lease.getHasLastingRows() || StateKeys.isLasting(write.getKey()));
-        put(object, write);
-      } else if (lease.getHasEagerRows()) {
-        put(object, write);
-      } else {
-        writeInLease(object, write, lease);
+  private static final int FIRST_LAZY_BYTE = Byte.toUnsignedInt(StateKeys.LAZY.byteAt(0));
+
+  void write(Commit commit, OpenLease lease) {
+    for (Commit.Parts write = commit.parts(); write.nextWrite(); ) {
+      if (write.firstKeyByte() >= FIRST_LAZY_BYTE) {
+        lease.hasLazyRows = true;
+        lease.hasLastingRows |= write.isLasting();
+        put(write, lease);
+      } else if (lease.hasEagerRows) {
+        put(write, lease);
+      } else if (!lease.smallState.tryToWrite(write)) {
+        moveOutOfLease(lease);
+        put(write, lease);
       }
     }
   }
 
-  private void writeInLease(String object, Entry write, Lease.Builder lease) {
-    ByteString small = SmallState.after(lease.getSmallState(), write);
-    if (small != null) {
-      lease.setSmallState(small);
-      return;
+  private void moveOutOfLease(OpenLease lease) {
+    byte[] series = Rows.state(lease.object());
+    for (Entry entry : lease.smallState.entries()) {
+      table.putIn(
+          series,
+          entry.getKey().toByteArray(),
+          entry.hasValue() ? entry.getValue().toByteArray() : null);
     }
-    entriesIn(lease.getSmallState()).forEach(entry -> put(object, entry));
-    put(object, write);
-    lease.clearSmallState().setHasEagerRows(true);
+    lease.smallState.size = 0;
+    lease.hasEagerRows = true;
   }
 
-  void clear(String object, ByteString from, ByteString to, Lease.Builder lease) {
-    if (lease.getHasEagerRows() || (lease.getHasLazyRows() && isBelow(StateKeys.LAZY, to))) {
-      table.deleteRangeIn(Rows.state(object), from.toByteArray(), to.toByteArray());
+  void clear(ByteString from, ByteString to, OpenLease lease) {
+    if (lease.hasEagerRows || (lease.hasLazyRows && isBelow(StateKeys.LAZY, to))) {
+      table.deleteRangeIn(Rows.state(lease.object()), from.toByteArray(), to.toByteArray());
     }
-    List<Entry> kept =
-        entriesIn(lease.getSmallState()).stream()
+    lease.smallState.setEntries(
+        lease.smallState.entries().stream()
             .filter(it -> isBelow(it.getKey(), from) || !isBelow(it.getKey(), to))
-            .toList();
-    lease.setSmallState(Page.newBuilder().addAllEntries(kept).build().toByteString());
+            .toList());
   }
 
   /** Leaves only the lasting keys. Afterwards small state lies in the lease again. */
-  void clearAll(String object, Lease.Builder lease) {
-    clear(object, ByteString.EMPTY, StateKeys.LASTING, lease);
-    lease.clearHasEagerRows().setHasLazyRows(lease.getHasLastingRows());
+  void clearAll(OpenLease lease) {
+    clear(ByteString.EMPTY, StateKeys.LASTING, lease);
+    lease.hasEagerRows = false;
+    lease.hasLazyRows = lease.hasLastingRows;
   }
 
   /** What the lease itself says of the start of the state. */
@@ -134,11 +139,11 @@ record StateRows(Table table) {
     return true;
   }
 
-  private void put(String object, Entry write) {
-    table.putIn(
-        Rows.state(object),
-        write.getKey().toByteArray(),
-        write.hasValue() ? write.getValue().toByteArray() : null);
+  private void put(Commit.Parts write, OpenLease lease) {
+    Row row =
+        Rows.state(table.newRow(), lease.key).add(write.bytes(), write.keyStart(), write.keyEnd());
+    table.put(
+        write.hasValue() ? row.shareValue(write.bytes(), write.keyEnd(), write.valueEnd()) : row);
   }
 
   private static List<Entry> entriesIn(ByteString smallState) {

@@ -1,6 +1,7 @@
 package io.tenure.store.shard;
 
 import com.google.protobuf.ByteString;
+import io.tenure.kv.Row;
 import io.tenure.kv.Snapshot;
 import io.tenure.kv.Table;
 import io.tenure.wire.RowChange;
@@ -63,26 +64,25 @@ final class TappedTable implements Table {
   }
 
   @Override
-  public void put(byte[] key, byte[] value) {
-    table.put(key, value);
-    if (listener != null) {
-      report(key, ALONE, value, null);
-    }
+  public Row newRow() {
+    return table.newRow();
   }
 
   @Override
-  public void putExpiring(byte[] key, byte[] value) {
-    table.putExpiring(key, value);
-    if (listener != null) {
-      report(key, ALONE, value, null);
-    }
+  public void put(Row row) {
+    table.put(row);
+    report(row);
   }
 
   @Override
-  public void putIn(byte[] series, byte[] key, byte[] value) {
-    table.putIn(series, key, value);
+  public void putExpiring(Row row) {
+    table.putExpiring(row);
+    report(row);
+  }
+
+  private void report(Row row) {
     if (listener != null) {
-      report(series, key, value, null);
+      report(row.copyOfKey(), ALONE, row.copyOfValue(), null);
     }
   }
 

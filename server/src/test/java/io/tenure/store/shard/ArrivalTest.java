@@ -38,7 +38,8 @@ class ArrivalTest {
 
   @Test
   void shardHasAFreshResultOfItsOwn_thatIsKept() {
-    ledger.keys.add(OBJECT, KeyRecord.newBuilder().setKey("order-7").build(), Lease.newBuilder());
+    LeaseEdits.addKey(
+        ledger.keys, OBJECT, KeyRecord.newBuilder().setKey("order-7").build(), Lease.newBuilder());
 
     beginArrival();
 

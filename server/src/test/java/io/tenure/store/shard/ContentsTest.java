@@ -126,7 +126,7 @@ class ContentsTest {
   }
 
   private Lease write(ProtoCommit.Builder commit) {
-    contents.write(OBJECT, OldCommits.upgraded(commit), lease);
+    LeaseEdits.edit(OBJECT, lease, open -> contents.write(OldCommits.upgraded(commit), open));
     table.commit(table.appliedIndex() + 1);
     return lease.build();
   }

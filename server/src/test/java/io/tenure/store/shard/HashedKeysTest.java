@@ -180,7 +180,8 @@ class HashedKeysTest {
       Lease.Builder lease = ledger.lease(OBJECT).toBuilder().setSequence(1);
       KeyRecord.Builder record = KeyRecord.newBuilder().setKey(key).setStatus(status);
       ledger.keys.useFormat(format);
-      ledger.keys.add(OBJECT, record.setValue(ByteString.copyFromUtf8(key)).build(), lease);
+      LeaseEdits.addKey(
+          ledger.keys, OBJECT, record.setValue(ByteString.copyFromUtf8(key)).build(), lease);
       ledger.leases.put(OBJECT, lease.build());
       commit();
       return key;

@@ -78,7 +78,7 @@ class KeyExpiryTest {
         KeyClock.newBuilder().setNowMillis(YEAR_2999).setHorizonMillis(YEAR_2999 - 1).build());
     String key = timedKey(now);
     KeyRecord refusal = KeyRecord.newBuilder().setKey(key).setStatus(Status.KEY_EXPIRED).build();
-    keys.add(OBJECT, refusal, lease);
+    LeaseEdits.addKey(keys, OBJECT, refusal, lease);
 
     leadWithWindowOf(60);
     pass(2);
@@ -220,7 +220,7 @@ class KeyExpiryTest {
 
   private String record(String key) {
     KeyRecord record = KeyRecord.newBuilder().setKey(key).setFingerprint(key.hashCode()).build();
-    keys.add(OBJECT, record, lease);
+    LeaseEdits.addKey(keys, OBJECT, record, lease);
     table.commit(table.appliedIndex() + 1);
     return key;
   }

@@ -3,8 +3,10 @@ package io.tenure.store.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Page;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -15,7 +17,7 @@ class SmallStateTest {
   @Test
   void afterAnyWrites_thePageIsWhatProtobufWouldEncode() {
     var entries = new TreeMap<ByteString, Entry>(ByteString.unsignedLexicographicalComparator());
-    ByteString page = ByteString.EMPTY;
+    var page = new SmallState();
     int largestEntryBytes = 0;
     for (int step = 0; step < 200_000; step++) {
       Entry write = randomWrite();
@@ -23,17 +25,20 @@ class SmallStateTest {
       next.compute(write.getKey(), (_, _) -> write.hasValue() ? write : null);
       int bytes = next.values().stream().mapToInt(Entry::getSerializedSize).sum();
 
-      ByteString edited = SmallState.after(page, write);
+      Commit.Parts parts = Commit.newBuilder().write(write).build().parts();
+      boolean fits = parts.nextWrite() && page.tryToWrite(parts);
 
       if (bytes > SmallState.MOST_BYTES) {
-        assertThat(edited).isNull();
+        assertThat(fits).isFalse();
+        assertThat(page.entries()).containsExactlyElementsOf(entries.values());
         entries.clear();
-        page = ByteString.EMPTY;
+        page.size = 0;
       } else {
         Page expected = Page.newBuilder().addAllEntries(next.values()).build();
-        assertThat(edited.toByteArray()).isEqualTo(expected.toByteArray());
+        assertThat(fits).isTrue();
+        assertThat(Arrays.copyOf(page.bytes, page.size)).isEqualTo(expected.toByteArray());
         entries = next;
-        page = edited;
+
         largestEntryBytes = Math.max(largestEntryBytes, write.getSerializedSize());
       }
     }

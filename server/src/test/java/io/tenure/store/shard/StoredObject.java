@@ -17,7 +17,7 @@ public final class StoredObject {
   private final Lease.Builder lease = Lease.newBuilder();
 
   public void write(Commit commit) {
-    contents.write(OBJECT, commit, lease);
+    LeaseEdits.edit(OBJECT, lease, open -> contents.write(commit, open));
     table.commit(table.appliedIndex() + 1);
   }
 

@@ -129,7 +129,8 @@ class WrongClockTest {
   }
 
   private void record(long keyMillis) {
-    keys.add(
+    LeaseEdits.addKey(
+        keys,
         OBJECT,
         KeyRecord.newBuilder().setKey(keyAt(keyMillis)).setStatus(Status.OK).build(),
         lease);

@@ -19,8 +19,9 @@ public enum PlantedBug {
       "if (tenancy == null) {\n      return Verdict.TENANCY_ENDED;",
       """
       if (tenancy == null) {
-        for (var late : steps) {
-          if (late.commit() != null) write(late.object(), late.commit());
+        var late = leases.openAll(steps);
+        for (int i = 0; i < steps.size(); i++) {
+          if (steps.get(i).isCommit()) write(late.get(i), steps.get(i).commit());
         }
         return Verdict.TENANCY_ENDED;""",
       "store/shard/ProposalBatcher.java",
@@ -50,8 +51,7 @@ public enum PlantedBug {
   KEYS_NOT_SAVED("store/shard/Ledger.java", "if (commit.hasKey()) {", "if (false) {"),
 
   /** What an object commits while its rows are being copied never reaches the target. */
-  MOVE_DROPS_COMMITS(
-      "store/shard/MoveRules.java", "ledger.contents.write(object, commit, next);", ""),
+  MOVE_DROPS_COMMITS("store/shard/MoveRules.java", "ledger.contents.write(commit, arriving);", ""),
 
   /** A move ends while the object's last owner still runs it. */
   MOVE_BEFORE_RELEASE(
@@ -187,7 +187,9 @@ public enum PlantedBug {
 
   /** An outbox whose owner has gone waits until somebody calls its object. */
   OUTBOX_NOT_WOKEN(
-      "store/shard/AlarmIndex.java", "long outbox = lease.getOutboxMillis();", "long outbox = 0;"),
+      "store/shard/AlarmIndex.java",
+      "long alarm, long outbox) {",
+      "long alarm, long unused) { long outbox = 0;"),
 
   /** Messages and calls are sent again whether or not their object's owner still has its lease. */
   RESEND_WITHOUT_LEASE("edge/HostLane.java", " && maySend.getAsBoolean()", ""),

@@ -3,22 +3,23 @@ package io.tenure.store.shard;
 import static java.lang.invoke.MethodHandles.byteArrayViewVarHandle;
 import static java.nio.ByteOrder.nativeOrder;
 
-import io.tenure.wire.Hashes;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
 
 /**
- * So many bytes of rows that are rewritten all the time. A row is one array, which is overwritten
- * in place, so finding it takes two trips to memory and changing it gives the collector no work.
+ * So many bytes of leases' rows, which are rewritten all the time. A row is one array, which is
+ * overwritten in place, so finding it takes two trips to memory and changing it gives the collector
+ * no work.
  */
-final class RowCache {
+final class LeaseCache {
   /**
    * A key may lie in any of so many neighbouring slots. With fewer, rows push each other out while
    * there is room.
    */
   private static final int WAYS = 16;
+
+  static final int MOST_PREFETCHED = 64;
 
   private static final int FIRST_SLOTS = 64;
 
@@ -41,6 +42,7 @@ final class RowCache {
   private final LongSupplier mostBytes;
   private int[] hashes = new int[FIRST_SLOTS];
   private byte[][] rows = new byte[FIRST_SLOTS][];
+  private final int[] likelySlots = new int[MOST_PREFETCHED];
   private int size;
   private long usedBytes;
   private long uses;
@@ -50,57 +52,74 @@ final class RowCache {
   private int prefetched;
 
   /** The bound may change at any time, and is met at the next write. */
-  RowCache(LongSupplier mostBytes) {
+  LeaseCache(LongSupplier mostBytes) {
     this.mostBytes = mostBytes;
   }
 
   /** Returns null if the row is not here. */
-  byte[] get(byte[] key) {
-    int slot = find(key, hashOf(key));
+  byte[] get(LeaseKey key) {
+    byte[] row = use(key);
+    return row == null ? null : Arrays.copyOfRange(row, KEY + key.size, valueEndOf(row));
+  }
+
+  /** Returns false if its row is not here. */
+  boolean tryToLoad(OpenLease lease) {
+    byte[] row = use(lease.key);
+    if (row != null) {
+      lease.load(row, KEY + lease.key.size, valueEndOf(row));
+    }
+    return row != null;
+  }
+
+  private byte[] use(LeaseKey key) {
+    int slot = find(key);
     if (slot < 0) {
       return null;
     }
-    byte[] row = rows[slot];
-    LONGS.set(row, USED_AT, ++uses);
-    int start = KEY + key.length;
-    return Arrays.copyOfRange(row, start, start + (int) INTS.get(row, VALUE_BYTES));
+    LONGS.set(rows[slot], USED_AT, ++uses);
+    return rows[slot];
+  }
+
+  private static int valueEndOf(byte[] row) {
+    return KEY + (int) INTS.get(row, KEY_BYTES) + (int) INTS.get(row, VALUE_BYTES);
   }
 
   /**
    * Brings these rows into the processor's cache. Each step does little and is taken for all keys
    * before the next, so that their waits for memory overlap instead of following one another.
    */
-  void prefetch(byte[][] keys) {
-    int[] wanted = new int[keys.length];
-    Arrays.setAll(wanted, i -> hashOf(keys[i]));
+  void prefetch(OpenLeases leases, int from, int to) {
     int seen = 0;
-    for (int hash : wanted) {
-      int first = firstSlotOf(hash);
-      seen += hashes[first] + hashes[first + WAYS - 1] + (rows[first] == null ? 0 : 1);
+    for (int i = from; i < to; i++) {
+      int first = firstSlotOf(leases.get(i).key.hash);
+      seen += hashes[first] + hashes[first + WAYS - 1];
     }
-    byte[][] found = new byte[keys.length][];
-    for (int i = 0; i < wanted.length; i++) {
-      for (int first = firstSlotOf(wanted[i]), slot = first; slot < first + WAYS; slot++) {
-        if (hashes[slot] == wanted[i]) {
-          found[i] = rows[slot];
-        }
+    for (int i = from; i < to; i++) {
+      int hash = leases.get(i).key.hash;
+      int slot = firstSlotOf(hash);
+      for (int last = slot + WAYS - 1; slot < last && hashes[slot] != hash; ) {
+        slot++;
       }
+      likelySlots[i - from] = slot;
     }
-    for (byte[] row : found) {
+    for (int i = 0; i < to - from; i++) {
+      seen += rows[likelySlots[i]] == null ? 0 : 1;
+    }
+    for (int i = 0; i < to - from; i++) {
+      byte[] row = rows[likelySlots[i]];
       seen += row == null ? 0 : row[row.length / 2] + row[row.length - 1];
     }
     prefetched = seen;
   }
 
-  void put(byte[] key, byte[] value) {
-    int hash = hashOf(key);
-    int slot = find(key, hash);
-    int bytes = KEY + key.length + value.length;
+  void put(LeaseKey key, byte[] value, int from, int to) {
+    int slot = find(key);
+    int bytes = KEY + key.size + to - from;
     if (slot < 0) {
       if (size > rows.length / 2 && rows.length < MOST_SLOTS && wouldFitWhenFull()) {
         grow();
       }
-      slot = take(hash);
+      slot = take(key.hash);
     }
     if (rows[slot] == null || rows[slot].length < bytes) {
       usedBytes -= bytesOf(rows[slot]);
@@ -108,10 +127,11 @@ final class RowCache {
       usedBytes += bytesOf(rows[slot]);
     }
     byte[] row = rows[slot];
-    INTS.set(row, KEY_BYTES, key.length);
-    INTS.set(row, VALUE_BYTES, value.length);
+    INTS.set(row, KEY_BYTES, key.size);
+    INTS.set(row, VALUE_BYTES, to - from);
     LONGS.set(row, USED_AT, ++uses);
-    ByteBuffer.wrap(row).put(KEY, key).put(KEY + key.length, value);
+    System.arraycopy(key.bytes, 0, row, KEY, key.size);
+    System.arraycopy(value, from, row, KEY + key.size, to - from);
     trim();
   }
 
@@ -144,11 +164,12 @@ final class RowCache {
     return lastSampled;
   }
 
-  private int find(byte[] key, int hash) {
+  private int find(LeaseKey key) {
+    int hash = key.hash;
     for (int first = firstSlotOf(hash), slot = first; slot < first + WAYS; slot++) {
       if (hashes[slot] == hash && rows[slot] != null) {
         int end = KEY + (int) INTS.get(rows[slot], KEY_BYTES);
-        if (Arrays.equals(rows[slot], KEY, end, key, 0, key.length)) {
+        if (key.is(rows[slot], KEY, end)) {
           return slot;
         }
       }
@@ -198,9 +219,5 @@ final class RowCache {
 
   private int firstSlotOf(int hash) {
     return hash & (rows.length - WAYS);
-  }
-
-  private static int hashOf(byte[] key) {
-    return (int) Hashes.mix(Arrays.hashCode(key));
   }
 }

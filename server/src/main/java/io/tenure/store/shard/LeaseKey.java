@@ -1,0 +1,69 @@
+package io.tenure.store.shard;
+
+import static java.lang.invoke.MethodHandles.byteArrayViewVarHandle;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tenure.kv.Row;
+import io.tenure.wire.Hashes;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+
+/** An object's name in UTF-8, by which its lease is found. It may be set to another name. */
+final class LeaseKey {
+  private static final VarHandle LONGS = byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
+
+  /** The name, and then zeros up to a whole number of words. */
+  byte[] bytes = new byte[0];
+
+  int size;
+
+  /** For tables in memory that lose nothing but time if names collide. */
+  int hash;
+
+  private String object;
+
+  static LeaseKey of(String object) {
+    var key = new LeaseKey();
+    key.set(object);
+    return key;
+  }
+
+  void set(String name) {
+    byte[] encoded = name.getBytes(UTF_8);
+    set(encoded, 0, encoded.length);
+    object = name;
+  }
+
+  void set(byte[] name, int from, int to) {
+    size = to - from;
+    if (bytes.length < size + Long.BYTES) {
+      bytes = new byte[size + 2 * Long.BYTES];
+    }
+    System.arraycopy(name, from, bytes, 0, size);
+    LONGS.set(bytes, size, 0L);
+    hash = hashWith(0);
+    object = null;
+  }
+
+  int hashWith(long salt) {
+    long mixed = salt + size;
+    for (int at = 0; at < size; at += Long.BYTES) {
+      mixed = Hashes.mix(mixed ^ (long) LONGS.get(bytes, at));
+    }
+    return (int) mixed;
+  }
+
+  boolean is(byte[] name, int from, int to) {
+    return Arrays.equals(bytes, 0, size, name, from, to);
+  }
+
+  String object() {
+    object = object != null ? object : new String(bytes, 0, size, UTF_8);
+    return object;
+  }
+
+  Row addTo(Row row) {
+    return row.add(bytes, 0, size);
+  }
+}

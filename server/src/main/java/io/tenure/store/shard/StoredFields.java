@@ -1,0 +1,49 @@
+package io.tenure.store.shard;
+
+import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
+import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
+import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
+
+import io.tenure.kv.Row;
+
+/**
+ * Adds protobuf's fields to the value of a row. Leases and the results of keys are stored as
+ * protobuf, and building a message for each would cost more than all else that a commit does. As in
+ * protobuf, a field that has its default is left out.
+ */
+final class StoredFields {
+  private StoredFields() {}
+
+  static void addNumber(Row row, int field, long value) {
+    if (value != 0) {
+      addVarint(row, field << 3 | WIRETYPE_VARINT);
+      addVarint(row, value);
+    }
+  }
+
+  static void addFlag(Row row, int field, boolean value) {
+    addNumber(row, field, value ? 1 : 0);
+  }
+
+  static void addFixed(Row row, int field, long value) {
+    if (value != 0) {
+      addVarint(row, field << 3 | WIRETYPE_FIXED64);
+      row.addLong(Long.reverseBytes(value));
+    }
+  }
+
+  static void addBytes(Row row, int field, byte[] bytes, int from, int to) {
+    if (from < to) {
+      addVarint(row, field << 3 | WIRETYPE_LENGTH_DELIMITED);
+      addVarint(row, to - from);
+      row.add(bytes, from, to);
+    }
+  }
+
+  private static void addVarint(Row row, long value) {
+    for (; (value & ~0x7fL) != 0; value >>>= 7) {
+      row.addByte((int) value | 0x80);
+    }
+    row.addByte((int) value);
+  }
+}
