@@ -43,10 +43,7 @@ final class KeyOrder {
 
   /** The keys from one position up to another are known to share so many bytes. */
   private void visit(int from, int to, int sharedBytes) {
-    int depth = sharedBytes + moreSharedBytes(from, to, sharedBytes);
-    for (int i = from; i < to; i++) {
-      words[i] = wordOf(numberAt(i), depth);
-    }
+    int depth = makeWords(from, to, sharedBytes);
     Arrays.sort(words, from, to);
     int prefetchedTo = to - from > PREFETCHED_ROWS ? from : to;
     for (int first = from, next = from; first < to; first = next) {
@@ -74,26 +71,35 @@ final class KeyOrder {
     return from + count;
   }
 
-  private int moreSharedBytes(int from, int to, int depth) {
+  /**
+   * Takes each key's word from just behind the bytes that all of them share, and returns how many
+   * those are. The first few keys mostly show that, so only those have to be fetched twice.
+   */
+  private int makeWords(int from, int to, int sharedBytes) {
     byte[] bytes = rows.bytes(numberAt(from));
-    int first = rows.keyStart(numberAt(from)) + depth;
-    int shared = rows.keyEnd(numberAt(from)) - first;
-    for (int i = from + 1; i < to && shared > 0; i++) {
+    int first = rows.keyStart(numberAt(from));
+    int depth = rows.keyBytes(numberAt(from));
+    int rightFrom = from + 1;
+    for (int i = from + 1; i < to; i++) {
       if ((i - from) % PREFETCHED_ROWS == 0) {
         prefetch(i, to);
       }
       int other = numberAt(i);
       int differsAt =
-          Arrays.mismatch(
-              bytes,
-              first,
-              first + shared,
-              rows.bytes(other),
-              rows.keyStart(other) + depth,
-              rows.keyEnd(other));
-      shared = differsAt < 0 ? shared : differsAt;
+          depth == sharedBytes ? -1 : Arrays.mismatch(bytes, first + sharedBytes, first + depth, rows.bytes(other), rows.keyStart(other) + sharedBytes, rows.keyEnd(other));
+      if (differsAt >= 0 && sharedBytes + differsAt < depth) {
+        depth = sharedBytes + differsAt;
+        rightFrom = i;
+      }
+      words[i] = wordOf(other, depth);
     }
-    return shared;
+    for (int i = from; i < rightFrom; i++) {
+      if (i > from && (i - from) % PREFETCHED_ROWS == 0) {
+        prefetch(i, rightFrom);
+      }
+      words[i] = wordOf(numberAt(i), depth);
+    }
+    return depth;
   }
 
   private long wordOf(int number, int depth) {

@@ -52,7 +52,7 @@ class OpenLeaseTest {
     return switch (field.getJavaType()) {
       case LONG -> Long.valueOf(random.nextLong() >> random.nextInt(64));
       case INT -> Integer.valueOf(random.nextInt() >> random.nextInt(32));
-      case BOOLEAN -> Boolean.TRUE;
+      case BOOLEAN -> true;
       case ENUM -> field.getEnumType().getValues().getLast();
       case BYTE_STRING -> ByteString.copyFromUtf8("x".repeat(random.nextInt(300)));
       default -> Lease.newBuilder().newBuilderForField(field).build();
