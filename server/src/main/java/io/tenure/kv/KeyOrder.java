@@ -86,7 +86,15 @@ final class KeyOrder {
       }
       int other = numberAt(i);
       int differsAt =
-          depth == sharedBytes ? -1 : Arrays.mismatch(bytes, first + sharedBytes, first + depth, rows.bytes(other), rows.keyStart(other) + sharedBytes, rows.keyEnd(other));
+          depth == sharedBytes
+              ? -1
+              : Arrays.mismatch(
+                  bytes,
+                  first + sharedBytes,
+                  first + depth,
+                  rows.bytes(other),
+                  rows.keyStart(other) + sharedBytes,
+                  rows.keyEnd(other));
       if (differsAt >= 0 && sharedBytes + differsAt < depth) {
         depth = sharedBytes + differsAt;
         rightFrom = i;

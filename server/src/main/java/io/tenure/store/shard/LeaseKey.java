@@ -10,7 +10,7 @@ import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
 /** An object's name in UTF-8, by which its lease is found. It may be set to another name. */
-final class LeaseKey {
+final class LeaseKey implements Comparable<LeaseKey> {
   private static final VarHandle LONGS = byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
 
   /** The name, and then zeros up to a whole number of words. */
@@ -18,7 +18,6 @@ final class LeaseKey {
 
   int size;
 
-  /** For tables in memory that lose nothing but time if names collide. */
   int hash;
 
   private String object;
@@ -42,16 +41,28 @@ final class LeaseKey {
     }
     System.arraycopy(name, from, bytes, 0, size);
     LONGS.set(bytes, size, 0L);
-    hash = hashWith(0);
-    object = null;
-  }
-
-  int hashWith(long salt) {
-    long mixed = salt + size;
+    long mixed = size;
     for (int at = 0; at < size; at += Long.BYTES) {
       mixed = Hashes.mix(mixed ^ (long) LONGS.get(bytes, at));
     }
-    return (int) mixed;
+    hash = (int) mixed;
+    object = null;
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof LeaseKey that && is(that.bytes, 0, that.size);
+  }
+
+  /** Users choose the names. With an order, a hash map stays quick even if they all collide. */
+  @Override
+  public int compareTo(LeaseKey other) {
+    return Arrays.compare(bytes, 0, size, other.bytes, 0, other.size);
   }
 
   boolean is(byte[] name, int from, int to) {
