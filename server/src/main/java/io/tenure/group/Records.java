@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import io.tenure.wire.LargeMessages;
 
 /** Reads back what a machine itself wrote to its log or table, both of which have checksums. */
 public final class Records {
@@ -20,7 +21,7 @@ public final class Records {
 
   /** The result's fields of bytes are views of the entry, so whoever keeps one keeps all of it. */
   public static <T> T parseSharing(Parser<T> parser, ByteString logged) {
-    CodedInputStream input = logged.newCodedInput();
+    CodedInputStream input = LargeMessages.inOnePiece(logged).newCodedInput();
     input.enableAliasing(true);
     try {
       return parser.parseFrom(input);

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 
 /**
@@ -385,7 +386,13 @@ public final class Commit {
       return write.hasValue() ? put(write.getKey(), write.getValue()) : delete(write.getKey());
     }
 
-    public Builder writeAll(Iterable<Entry> writes) {
+    /** It makes room for all at once, so that a large commit is not copied as it grows. */
+    public Builder writeAll(Collection<Entry> writes) {
+      int allBytes = 0;
+      for (Entry write : writes) {
+        allBytes += WRITE_OVERHEAD_BYTES + write.getKey().size() + write.getValue().size();
+      }
+      out.reserve(allBytes);
       writes.forEach(this::write);
       return this;
     }

@@ -33,6 +33,12 @@ public final class LargeMessages {
     return ByteString.copyFrom(out.pieces);
   }
 
+  /** The same bytes in one array. They are copied only if they lie in several. */
+  public static ByteString inOnePiece(ByteString encoded) {
+    var shared = new SharedBytes(encoded);
+    return UnsafeByteOperations.unsafeWrap(shared.bytes, shared.start, encoded.size());
+  }
+
   private static final class Pieces extends OutputStream {
     final List<ByteString> pieces = new ArrayList<>();
 

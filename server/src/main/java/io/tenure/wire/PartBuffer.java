@@ -24,6 +24,10 @@ final class PartBuffer {
   private static final int KIND_BITS = 4;
   private static final int MOST_BYTES = (1 << (Integer.SIZE - KIND_BITS)) - 1;
   private static final int SPARE_BYTES = 256;
+
+  /** From here on it grows in small steps, since no budget counts the room that stays unused. */
+  private static final int LARGE_BYTES = 1 << 20;
+
   private static final VarHandle INTS = byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
   private static final VarHandle LONGS = byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
 
@@ -147,7 +151,8 @@ final class PartBuffer {
   void reserve(int moreBytes) {
     if (moreBytes > bytes.length - size) {
       int neededBytes = Math.addExact(size, moreBytes + SPARE_BYTES);
-      bytes = Arrays.copyOf(bytes, Math.max(neededBytes, size + size / 2));
+      int grownBytes = size + (size < LARGE_BYTES ? size / 2 : size / 8);
+      bytes = Arrays.copyOf(bytes, Math.max(neededBytes, grownBytes));
     }
   }
 }
