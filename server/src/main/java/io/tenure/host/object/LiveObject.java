@@ -227,7 +227,7 @@ public final class LiveObject {
       cache.clear(keys, batch);
     }
     for (Commit.Parts write = commit.parts(); write.nextWrite(); ) {
-      cache.write(write.copyOfEntry(), batch);
+      cache.write(write, batch);
     }
   }
 

@@ -25,7 +25,7 @@ import java.util.Arrays;
 public final class CachedRange {
   private static final int MOST_ENTRIES = 32;
   private static final int MOST_BYTES = 16 << 10;
-  private static final int MOST_COPIED_BYTES = 256 << 10;
+  static final int MOST_COPIED_BYTES = 256 << 10;
   private static final int OVERHEAD_BYTES = 80;
 
   /** A new array has this share to spare, so a byte that is written moves about so many others. */

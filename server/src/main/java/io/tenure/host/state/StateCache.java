@@ -3,7 +3,9 @@ package io.tenure.host.state;
 import static java.util.Arrays.compareUnsigned;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.runtime.Rows;
+import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.KeyRange;
 import io.tenure.wire.Page;
@@ -192,14 +194,30 @@ public final class StateCache {
   }
 
   public void write(Entry write, long batch) {
-    forgetCounts(write.getKey(), write.getKey());
-    byte[] key = write.getKey().toByteArray();
+    write(write.getKey().toByteArray(), write.hasValue() ? write.getValue() : null, batch);
+  }
+
+  /** It keeps nothing of the commit's array. */
+  public void write(Commit.Parts write, long batch) {
+    int length = write.valueEnd() - write.keyEnd();
+    ByteString value =
+        length > CachedRange.MOST_COPIED_BYTES
+            ? write.copyOfValue()
+            : UnsafeByteOperations.unsafeWrap(write.bytes(), write.keyEnd(), length);
+    write(write.copyOfKey(), write.hasValue() ? value : null, batch);
+  }
+
+  private void write(byte[] key, ByteString value, long batch) {
+    if (!counts.isEmpty()) {
+      ByteString counted = ByteString.copyFrom(key);
+      forgetCounts(counted, counted);
+    }
     CachedRange stretch = stretchAt(key);
     if (stretch == null) {
       stretch = add(used(new CachedRange(key, Arrays.copyOf(key, key.length + 1))));
     }
     stretch.lastBatch = batch;
-    store(stretch, key, write.hasValue() ? write.getValue() : null);
+    store(stretch, key, value);
   }
 
   /** The changes that had no batch yet have been committed in this one. */

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tenure.runtime.Rows;
+import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.KeyRange;
 import io.tenure.wire.StateKeys;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -63,6 +65,23 @@ class StateCacheTest {
       assertThat(one.cache.readDown(new byte[0], StateKeys.END.toByteArray(), Long.MAX_VALUE, down))
           .isNull();
       assertThat(up).isEqualTo(List.copyOf(one.model.entrySet())).isEqualTo(down.reversed());
+    }
+  }
+
+  @Test
+  void writesOfACommit_keepNothingOfItsArray() {
+    for (int length : List.of(0, 100, CachedRange.MOST_COPIED_BYTES + 1)) {
+      StateCache cache = StateCache.knownToBeEmpty();
+      ByteString key = ByteString.copyFromUtf8("key");
+      ByteString value = ByteString.copyFromUtf8("v".repeat(length));
+      Commit.Parts write = Commit.newBuilder().put(key, value).build().parts();
+      assertThat(write.nextWrite()).isTrue();
+
+      cache.write(write, 1);
+      Arrays.fill(write.bytes(), (byte) 0);
+
+      ByteString cached = cache.stretchAt(key.toByteArray()).get(key.toByteArray());
+      assertThat((Object) cached).isEqualTo(value);
     }
   }
 
