@@ -4,6 +4,7 @@ Each file here says why a part of Tenure is built as it is: the problem, the opt
 The accounts of single bugs are in [bugs/](bugs).
 
 - [What a call costs its host](a-call-at-the-host.md)
+- [A call's way from the socket to its turn and back](a-calls-way.md)
 - [A large stack for SQL that uses JSON](a-large-stack-for-json.md)
 - [A rush: storing flat out, and a thousand nodes at once](a-rush.md)
 - [Admitted bugs of calls, presence and keys](admitted-calls.md)
@@ -67,6 +68,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [The runs behind the figures of 0.3.0](figures-of-0.3.0.md)
 - [Finding an object from 300 edges](finding-objects.md)
 - [The first five minutes](first-five-minutes.md)
+- [Flat commits, and applying them in place](flat-commits.md)
 - [Homes that follow their callers](following-callers.md)
 - [Foreign web pages](foreign-pages.md)
 - [One format for a cluster, raised in two steps](formats.md)
@@ -135,6 +137,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [A review of growing and shrinking](review-of-growing.md)
 - [A review of the faster call path](review-of-the-call-path.md)
 - [An older jar reads a newer jar's values](rollbacks.md)
+- [The round that halves the cost of a request](round.md)
 - [Routing by share, and the planner that moves shares](routing-by-share.md)
 - [Running object code](running-object-code.md)
 - [Reads from the last saved state](saved-reads.md)
@@ -165,6 +168,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Two voters while a region is away](two-voters.md)
 - [Work that never ran, and classes that differ from their manifests](typescript-unrun-work-and-loaded-classes.md)
 - [Objects in TypeScript](typescript.md)
+- [A cheaper turn: rows that are returned unread](unread-rows.md)
 - [A cluster of d105f5d5 can be upgraded, and its backups restored](upgrade-from-d105f5d5.md)
 - [Waiting for admission](waiting-for-admission.md)
 - [The waits while a cluster grows](waits-while-growing.md)

@@ -5,7 +5,7 @@
 A request of `peak` costs 02eea3b8 about 155 µs of CPU over all servers, and two rounds of tuning gained a tenth. A prototype of 2,500 lines served the same load for 52 to 57 µs.
 No single switch explains that. It keeps a call as bytes and takes it through each stage on one thread, where the product passes objects through seven kinds of thread.
 
-This file fixes what the parts of the new path must agree on. Each step has a file of its own, with what it gained by itself.
+This file fixes what the parts of the new path must agree on. Each step has a file of its own, with what it gained by itself. [The state of the round](round.md) says which parts are built.
 
 ## The budget
 
@@ -44,7 +44,7 @@ Numbers are little-endian. A record begins with its length, so whoever passes it
 | Operation | length, kind (commit, claim, release, shares), object | a commit, or protobuf for the other kinds |
 | Commit | epoch, sequence | *parts*, each with a kind and a length: write, delete, event, key (a UUID as 16 bytes or text, fingerprint, status, result), and rare (clears, deletion, strikes, the rest of a key's record) |
 | Batch | an envelope: tenancy, number, flags | operations |
-| Entry | format, the proposer's term and count | commands, each with a kind and a length. A batch's operations are the host's own bytes, and other commands are protobuf |
+| Entry | an envelope: format, the proposer's term and count | commands. A batch's operations are the host's own bytes |
 | Log record | checksum, length, group, index, term, kind, and the generation of its file | the entry's own bytes |
 
 - **One form.** Java, TypeScript, SQL, transactions, moves and the archive all use this commit. An old log's entry is turned into a new one as it is read, in `legacy`, and then meets the same rules.
@@ -89,5 +89,5 @@ The prototype's leader judges a commit as it logs it. The aim is that an answer 
 | State that may have to be dropped | every lease, tenancy, share and move that the leader has judged | none |
 | Looks, loads, moves and backups must avoid | what is only logged | nothing |
 
-We build the second first. Either way the fence alone runs for each entry, and the rows are made later, seconds at a time, from the entries' own bytes. A read of an object first folds in what that object has waiting.
+We have built the second. Rows go from the entry's own bytes into the table's buffer, which is sorted and written seconds at a time. [Making them later still](flat-commits.md) was estimated to save a fifth of applying, and is not built.
 If the time from commit to verdict shows in the tail, the first way is built and compared.

@@ -1,0 +1,1 @@
+# The round that halves the cost of a request
