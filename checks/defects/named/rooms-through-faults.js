@@ -40,7 +40,7 @@ check(async () => {
     room.path = `${room.type}/${room.name}`;
     while (hasFaults) {
       const present = room.sockets.filter(({ tcp }) => !tcp.destroyed);
-      if (Math.random() < 0.15) for (let i = 0; i < 2; i++) present.length > 4 ? present[2 + i].tcp.destroy() : room.sockets.push(open(edge, room.path));
+      if (Math.random() < 0.15) for (let i = 0; i < 2; i++) { if (present.length > 4) present[2 + i].tcp.destroy(); else room.sockets.push(open(edge, room.path)); }
       await write(edge, `${room.path}/whisper`);
       await sleep(500);
     }
@@ -75,7 +75,9 @@ check(async () => {
       if (!socket.tcp.destroyed && said.at(-1)?.t !== 'missed' && said.at(-1)?.data !== last) wrong.push(`a socket of ${name} lacks the last message`);
       for (const { t } of said) counts[t === 'missed' ? 'missed' : 'messages']++;
     }
-    counts.sockets += sockets.length, counts.changes += seen.told.length, counts.letters += body.count;
+    counts.sockets += sockets.length;
+    counts.changes += seen.told.length;
+    counts.letters += body.count;
   }));
   wrong.forEach(say);
   return wrong.length ? defect(wrong[0]) : `all added up: ${JSON.stringify(counts)}`;

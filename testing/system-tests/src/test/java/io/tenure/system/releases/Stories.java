@@ -35,10 +35,13 @@ public record Stories(Map<String, List<Step>> byName) {
     MAPPER.writerWithDefaultPrettyPrinter().writeValue(file, this);
   }
 
-  /** The stories of turns that have paid, as they must end once their call has a name. */
+  /**
+   * The stories of turns that have paid, as they must end once their call has a name. Those of dead
+   * letters come along, since the cluster's status has a problem until they are resent.
+   */
   Stories ofDebtorsOnceNamed() {
     Map<String, List<Step>> named = new TreeMap<>(byName);
-    named.keySet().removeIf(name -> !name.startsWith("debtor/"));
+    named.keySet().removeIf(name -> !name.matches("debtor/.*|relay/dead-letter-.*"));
     named.replaceAll((_, steps) -> steps.stream().map(Step::onceNamed).toList());
     return new Stories(named);
   }
