@@ -4,6 +4,10 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
+import io.tenure.wire.BatchResult;
+import io.tenure.wire.Call;
+import io.tenure.wire.Events;
+import io.tenure.wire.Reply;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,7 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class DecodedSize {
   private static final int OBJECT_BYTES = 64;
 
-  /** Most messages are this small. They have too few fields to be worth counting. */
+  /** Most messages are this small beside their payload, and have too few fields to count. */
   private static final int UNCOUNTED_BYTES = 256;
 
   /** Each number's values are kept in five lists, and those in a map. */
@@ -29,7 +33,22 @@ final class DecodedSize {
 
   static long of(Message message) {
     int encodedBytes = message.getSerializedSize();
-    return encodedBytes + (encodedBytes > UNCOUNTED_BYTES ? OBJECT_BYTES * objectsIn(message) : 0);
+    boolean hasFewFields = encodedBytes - payloadBytes(message) <= UNCOUNTED_BYTES;
+    return encodedBytes + (hasFewFields ? 0 : OBJECT_BYTES * objectsIn(message));
+  }
+
+  /** The size of the fields that make an honest message large. Each is a single array. */
+  private static int payloadBytes(Message message) {
+    return switch (message) {
+      case Call call -> call.getArguments().size();
+      case Reply reply -> reply.getValue().size();
+      case Events events when events.getDataCount() > 0 -> events.getData(0).size();
+      case BatchResult result ->
+          result.getShares().size()
+              + result.getVacantShares().size()
+              + result.getClosedShares().size();
+      default -> 0;
+    };
   }
 
   private static long objectsIn(Message message) {

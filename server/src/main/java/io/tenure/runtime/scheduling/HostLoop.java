@@ -188,10 +188,14 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
   }
 
   private void runSlice(TurnExecution first, long lengthNanos) {
-    long endNanos = nanoTime() + lengthNanos;
-    TurnExecution next = start(first);
-    while (next != null && nanoTime() - endNanos < 0) {
-      next = start(next);
+    long beganNanos = nanoTime();
+    TurnExecution next = start(first, beganNanos);
+    while (next != null) {
+      long nowNanos = nanoTime();
+      if (nowNanos - beganNanos >= lengthNanos) {
+        break;
+      }
+      next = start(next, nowNanos);
     }
     TurnExecution later = next;
     if (later != null) {
@@ -200,13 +204,13 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
   }
 
   /** Returns the turn that its end has asked for, or null. */
-  private TurnExecution start(TurnExecution turn) {
-    return lanes.divert(turn) || costly.defer(turn) ? null : runHere(turn);
+  private TurnExecution start(TurnExecution turn, long nowNanos) {
+    return lanes.divert(turn) || costly.defer(turn) ? null : runHere(turn, nowNanos);
   }
 
   /** Returns whether this thread still has the loop. */
   private boolean runDeferred(TurnExecution turn) {
-    queue(lanes.divert(turn) ? null : runHere(turn));
+    queue(lanes.divert(turn) ? null : runHere(turn, nanoTime()));
     return !TurnThread.current().hasLostLoop();
   }
 
@@ -217,11 +221,10 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
     }
   }
 
-  private TurnExecution runHere(TurnExecution turn) {
+  private TurnExecution runHere(TurnExecution turn, long startedNanos) {
     turn.assignToThisThread();
     inline.set(turn);
     watchdog.wake();
-    long startedNanos = nanoTime();
     Outcome outcome = turn.runCode();
     if (inline.compareAndSet(turn, null)) {
       costly.ran(turn, nanoTime() - startedNanos);
