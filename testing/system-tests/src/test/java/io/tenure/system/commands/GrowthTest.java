@@ -71,17 +71,22 @@ class GrowthTest {
     }
   }
 
-  /** Half of the counters have generated names, which spell the shard that they began in. */
+  /**
+   * Half of the counters have generated names, which spell the shard that they began in. All ask
+   * for their home, or they might follow their callers to the other region.
+   */
   private void addObjectsInB() {
+    Client inB = cluster.edge("b");
+    Call newName = Call.of("POST", "/v1/names").withHome("b");
     for (int i = 0; i < ROOMS; i++) {
-      String suffix =
-          i % 2 == 0
-              ? ""
-              : cluster.edge("b").send(Call.of("POST", "/v1/names")).value().get("name").asString();
+      String suffix = i % 2 == 0 ? "" : inB.send(newName).value().get("name").asString();
       counters.add(new Name("counter", "b" + i + suffix));
-      cluster.edge("b").insist(add(counters.getLast(), 0).withKey(Keys.timed()));
+      inB.insist(add(counters.getLast(), 0).withKey(Keys.timed()).withHome("b"));
       rooms.add(Name.fresh("chat"));
-      sockets.add(cluster.edge("b").open(rooms.getLast()));
+      sockets.add(
+          Socket.open(
+              inB.socketBuilder().header("Tenure-Home", "b"),
+              inB.socketUrl(rooms.getLast().path())));
     }
   }
 
