@@ -269,3 +269,12 @@ The names in those files were not enough. Several name tests that have since bee
 | `yjs-large-edit-loses-its-formatting` | covered | `YjsSocketTest.updateIsLarge_aWatcherGetsItWholeAndBeforeTheNext` |
 | `yjs-opening-a-large-document-erases-formatting` | covered | `YjsSocketTest.documentHasSeveralPages_itComesAsOneUpdateInTheOrderOfItsClocks`<br>`YjsTest.authorsWriteALargeDocumentAndItsOwnerDies_everyClientHasWhatTheyMeant` |
 | `yjs-socket-that-is-reset-stays-in-its-room` | covered | `YjsSocketTest.connectionIsResetBeforeItsCloseIsDecoded_theSocketStillLeavesItsRoom` |
+
+## A baseline of 02eea3b8
+
+So far 207 of the scripts have run once on 02eea3b8, in alphabetical order with their folders, from the first to `operator/`. They had the lowest priority on a machine that was overloaded, so a failure may be that load's doing. 190 passed. These did not:
+
+| Result | Scripts |
+|---|---|
+| The defect showed | `clients/one-query-of-plain-text-quarantines-its-object`, `cold-cluster-keeps-writes-waiting`, `hosts/leaked-descriptors-are-never-freed`, `hosts/leaking-effect-ends-every-host`, `large-upload-starves-at-a-busy-edge`, `members/kotlin-constant-that-becomes-a-property-is-refused`, `members/typescript-added-member-is-taken-for-a-rename` |
+| Not set up, for lack of a tool, a setting or cores | `clients/commented-certificate-still-signs-tokens`, `every-route-loses-packets`, `half-dead-link-gets-no-detour`, `honest-streams-arrive-whole`, `leader-that-cannot-replicate-stays`, `keys/old-host-loses-a-confirmed-sql-update`, `lossy-region-keeps-its-objects`, `late-host-keeps-leases-it-cannot-use`, `moving-partition-stops-a-shard`, `operator/backup-fails-at-its-end-on-a-cut-404`, `dead-letters-through-an-upgrade` |

@@ -465,3 +465,11 @@ These records of 02eea3b8 were judged both ways, on a busy machine:
 The check had been broken for days, because only people ran it. `./tenure test` now makes a short run with deletions, a crash and a restore. It does not spoil that record, since in so small a one some mutation may find nothing that fits, as one of the 48 did in a trial.
 
 Two trials of that short run had four cores, which other clusters used too. The first kept every promise. The second **broke 8 and 31**, with waits of up to 18.6 s from the cold start on, while its recorder was itself over a second late. It now gets 16 cores, where the check asks for ten.
+
+## Runs after the fixes to wrong answers
+
+Both are `--pin --cores 2 --rate 1200 --faults known` on twelve cores. Neither lost or doubled a write, or gave a wrong answer.
+
+| Commit | The machine | Requests | Broken | The longest waits |
+|---|---|--:|---|---|
+| ec460f34 | builds and other clusters used the same cores | 840,000 | **8, 17, 31** | 449 waits over 10 s: 23.0 s in `fill:100`, 17.9 s in `moved-to-restarted:501`, 16.6 s in `old-disk:502` and from the cold start, 13.1 s in `move-from-frozen:400` |

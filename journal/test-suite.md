@@ -68,3 +68,15 @@ To find that other test, we ran the system tests three or four classes at a time
 |---|---|---|
 | `HoldTest`, twice | Its four cases shared a cluster. The first left an effect that crashes its host, held back for a minute. If the other cases took longer, it ran again, as it should, and ended a second node | Each case has a new cluster. No assertion has changed |
 | `TypeScriptTutorialTest` | Packing a release took over the 90 s that any program was given. In `ReleaseArchiveTest` it took 86 s, and one of the two may also have to wait for the other's lock | npm and the commands of the tutorials and of the archive's test get five minutes |
+
+## Stages
+
+The server's tests, torture and the system tests ran in a chain, for 25 minutes. They now run side by side from one build (`testing/stages`), and `Tiers` splits the server's tests by the rule that chose the quick ones.
+
+| Layout of 32 cores | Result |
+|---|---|
+| Fixed parts: 10 to compute, 4 for timed tests, 8 for torture, 10 for system tests | Beside other work, one cluster did not start within 90 s, while other cores idled. Computing alone needs about 9,000 s of CPU |
+| **Timed stages have 4, 8 and 16, and the computing ones run everywhere at idle priority** | 15:27 on a nearly quiet machine. Computing took 877 s, torture 801 s, and the check from outside with the system tests 776 s |
+
+That run failed `GrowthTest`. Its cluster had no distances, but had measured 24 ms between two regions at its cold start, and keeps such a figure for good. All the test's counters in region b ended up in a, from where they were called, so they had very probably followed their callers.
+A run with a real 12 ms did not repeat it. The test now asks for those homes. The wrong distance itself is an open bug, and may fail other tests.
