@@ -106,14 +106,19 @@ final class BeforeVouchCopy {
         copy);
   }
 
-  /** Links would not do, since a log's files are cut short in place. */
+  /** Links would not do, since a log's files are changed in place. */
   private static void copyLog(Path from, Path to) throws IOException {
     Folders.create(to);
     for (Path file : Folders.list(from).reversed()) {
+      Path copy = to.resolve(file.getFileName());
       try {
-        Folders.sync(Files.copy(file, to.resolve(file.getFileName())));
+        Folders.sync(Files.copy(file, copy));
       } catch (NoSuchFileException _) {
-        // The checkpoint covers this file and the older ones, which are being deleted.
+        // The check below finds it gone.
+      }
+      if (Files.notExists(file)) {
+        // The checkpoint covers this file and the older ones. It may be overwritten by now.
+        Files.deleteIfExists(copy);
         break;
       }
     }

@@ -1,7 +1,6 @@
 package io.tenure.raft;
 
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
-import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
@@ -14,8 +13,7 @@ import io.tenure.raft.jraft.RaftNode;
 import io.tenure.raft.jraft.Tuning;
 import io.tenure.raft.log.GroupCommit;
 import io.tenure.raft.log.LogMatching;
-import io.tenure.raft.log.LogRecords;
-import io.tenure.raft.log.PrecedingTerms;
+import io.tenure.raft.log.LogSettings;
 import io.tenure.raft.log.RaftLog;
 import io.tenure.raft.log.Slack;
 import io.tenure.raft.log.VoteFile;
@@ -72,7 +70,6 @@ public final class Engine implements AutoCloseable {
         new GroupCommit(
             latch,
             context.shared().background(),
-            () -> raft.leads() ? slack.syncIntervalNanos() : 0,
             raft::isFollower,
             SLOW_SYNC);
     long checkpointBytes = context.shared().settings().checkpointBytes();
@@ -94,13 +91,13 @@ public final class Engine implements AutoCloseable {
     formerLog = new FormerLog(context);
     log =
         new RaftLog(
-            context.folder().resolve("log"),
-            new PrecedingTerms(context.folder().resolve("meta")),
-            Math.clamp(context.shared().settings().checkpointBytes() / 4, 1, MOST_SEGMENT_BYTES),
+            new LogSettings(context.folder(),
+            Math.clamp(context.shared().settings().checkpointBytes() / 4, 1, MOST_SEGMENT_BYTES), context.shared().migration()::keepsOldForm),
             CommitMarkFile.indexIn(context.folder()),
             latch,
             context.shared().background(),
-            syncs);
+            syncs,
+() -> raft.leads() ? slack.syncIntervalNanos() : 0);
     schedule.stagger(context.group(), members.indexOf(context.self()));
     applier = new Applier(context, latch, raft, schedule, retention, log, calls.peerClocks);
 
@@ -138,6 +135,7 @@ public final class Engine implements AutoCloseable {
     calls.replaceStalledReplicators(nowNanos);
     raft.freeMemoryIfShort();
     transfers.tick();
+    log.tick();
     if (log.isStuck()) {
       context.shared().writeCheck().doubt();
     }
@@ -194,6 +192,11 @@ public final class Engine implements AutoCloseable {
   /** It moves with every entry, where JRaft's moves only at the end of a batch. */
   public long appliedIndex() {
     return applier.appliedIndex();
+  }
+
+  /** A hole that a loss of power leaves in the log must lie beyond this entry. */
+  long committedAndSyncedIndex() {
+    return Math.min(raft.committedIndex(), log.syncedIndex());
   }
 
   /** See {@link RaftLog#requireSaved}. */
@@ -265,11 +268,6 @@ public final class Engine implements AutoCloseable {
     @Override
     public SnapshotStorage createSnapshotStorage(NodeOptions options) {
       return new CheckpointStorage(checkpoints(), options.getRaftOptions());
-    }
-
-    @Override
-    public LogEntryCodecFactory createLogEntryCodecFactory() {
-      return LogRecords.CODEC;
     }
   }
 }

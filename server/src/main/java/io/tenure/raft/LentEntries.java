@@ -1,6 +1,7 @@
 package io.tenure.raft;
 
 import io.tenure.raft.election.RestartGate.Position;
+import io.tenure.raft.log.RaftLog;
 import io.tenure.raft.log.SetAsideLog;
 import io.tenure.wire.RaftMessage.FormerEntries;
 import io.tenure.wire.RaftMessage.FormerEntriesDeclined;
@@ -52,7 +53,7 @@ final class LentEntries {
     }
     try {
       return engine.raft.appendWithoutLeader(
-          SetAsideLog.entriesIn(lent.getRecords(), lent.getPrevious().getIndex()));
+          SetAsideLog.entriesIn(lent.getRecords(), lent.getPrevious().getIndex()).stream().map(RaftLog::toJRaft).toList());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -13,4 +13,9 @@ public interface Migration {
    * @throws IOException to keep the replica closed. It then tries again.
    */
   void run(Path replicaFolder) throws IOException;
+
+  /** Whether an earlier release may open the files again. Any thread may ask, and often. */
+  default boolean keepsOldForm() {
+    return false;
+  }
 }

@@ -150,7 +150,7 @@ final class RunningReplica {
   long tick() {
     long now = context.loop().nanoTime();
     engine.tick(now);
-    var mark = new Mark(engine.raft.committedIndex(), engine.term());
+    var mark = new Mark(engine.committedAndSyncedIndex(), engine.term());
     commitMarks.saveIfDue(mark, now, () -> engine.noteCommitPoint(mark.index()));
     updateGate();
     if (voter != null) {

@@ -20,9 +20,7 @@ record Insides(Engine engine) {
   /** A replica may apply an entry that its peers have saved before its own log's files have it. */
   long lastWrittenIndex() {
     RaftLog log = Internals.field(engine, "log");
-    synchronized (log) {
-      return log.getLastLogIndex();
-    }
+    return log.syncedIndex();
   }
 
   long checkpoints() {

@@ -1,85 +1,113 @@
 package io.tenure.raft.log;
 
+import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.kv.DiskException;
-import io.tenure.loop.Stopwatch;
 import io.tenure.raft.FailureLatch;
+import io.tenure.raft.ReplicaId;
+import io.tenure.raft.core.Entry;
+import io.tenure.raft.core.Voters;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.LongSupplier;
 
 /**
- * A replica's Raft log, as JRaft sees its {@link Segments}.
+ * A replica's Raft log, as JRaft sees its {@link LogFiles}.
  *
  * <p>A failed write blows the fuse and is not reported to JRaft, whose log thread would then leave
  * others waiting for ever. With the fuse blown, nobody hears JRaft acknowledge that write.
  */
 public final class RaftLog implements LogStorage, AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
+  /** So much is worth a sync of its own, and may have more behind it. */
+  private static final int LARGE_WRITE_BYTES = 512 << 10;
 
-  /** JRaft fails if a truncation overtakes a read that it has begun. */
-  private static final long BEFORE_DELETING_NANOS = Duration.ofMillis(50).toNanos();
-
-  private final Segments segments;
-  private final PrecedingTerms precedingTerms;
+  private final LogFiles files;
   private final FailureLatch latch;
   private final Executor background;
-  private final GroupCommit syncs;
-  private final Stopwatch writing = new Stopwatch();
+  private final LongSupplier intervalNanos;
   private final List<ConfigurationEntry> configurationsAtOpen = new ArrayList<>();
-
-  /** The index is copied, because JRaft changes the last entry's id when it truncates the log. */
-  private record Last(long index, LogEntry entry) {
-    Last(LogEntry entry) {
-      this(entry.getId().getIndex(), entry);
-    }
-  }
+  private long turnNanos = System.nanoTime();
+  private long tidiedNanos = System.nanoTime();
 
   /** JRaft reads a whole entry to learn its term, and asks for this one's at every heartbeat. */
-  private volatile Last last;
+  private volatile Entry last;
 
   /** A log that a checkpoint has replaced begins just after this entry. */
   private volatile LogId checkpointEnd = new LogId();
 
-  private IOException notSaved;
-
+  /**
+   * @param intervalNanos how far apart writes may be, so that entries share them
+   */
   public RaftLog(
-      Path folder,
-      PrecedingTerms precedingTerms,
-      long segmentBytes,
+      LogSettings settings,
       long committedIndex,
       FailureLatch latch,
       Executor background,
-      GroupCommit syncs) {
-    this.segments = new Segments(folder, segmentBytes);
-    this.precedingTerms = precedingTerms;
+      GroupCommit syncs,
+      LongSupplier intervalNanos) {
     this.latch = latch;
     this.background = background;
-    this.syncs = syncs;
-    var rises = new PrecedingTerms.Rises(0);
-    try {
-      segments.load(committedIndex, entry -> loaded(entry, rises));
-    } catch (IOException | DiskException e) {
-      close();
-      throw failure(e);
+    this.intervalNanos = intervalNanos;
+    this.files = new LogFiles(settings, committedIndex, latch, background, syncs, this::loaded);
+  }
+
+  private void loaded(Entry entry) {
+    keepAsLast(entry);
+    if (entry.namesVoters()) {
+      configurationsAtOpen.add(votersIn(entry));
     }
-    try {
-      segments.saveAgain();
-      // A crash may have come before a note, and earlier releases made few or none.
-      precedingTerms.note(rises);
-    } catch (IOException e) {
-      notSaved = e;
+  }
+
+  /** For an entry that names voters. */
+  public static ConfigurationEntry votersIn(Entry entry) {
+    return new ConfigurationEntry(
+        new LogId(entry.index(), entry.term()),
+        new Configuration(peersOf(entry.voters().current())),
+        new Configuration(peersOf(entry.voters().old())));
+  }
+
+  public static LogEntry toJRaft(Entry entry) {
+    var converted = new LogEntry(EntryType.ENTRY_TYPE_DATA);
+    converted.setId(new LogId(entry.index(), entry.term()));
+    if (entry.namesVoters()) {
+      Voters voters = entry.voters();
+      converted.setType(EntryType.ENTRY_TYPE_CONFIGURATION);
+      converted.setPeers(peersOf(voters.current()));
+      converted.setOldPeers(voters.areChanging() ? peersOf(voters.old()) : null);
+    } else {
+      converted.setData(entry.data().asReadOnlyByteBuffer().slice());
     }
+    return converted;
+  }
+
+  static Entry fromJRaft(LogEntry entry) {
+    LogId id = entry.getId();
+    if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
+      var voters = new Voters(replicasOf(entry.getPeers()), replicasOf(entry.getOldPeers()));
+      return Entry.naming(voters, id.getIndex(), id.getTerm());
+    }
+    var data = UnsafeByteOperations.unsafeWrap(entry.getData());
+    return new Entry(id.getIndex(), id.getTerm(), Entry.Kind.COMMAND, data);
+  }
+
+  private static List<PeerId> peersOf(List<ReplicaId> replicas) {
+    return replicas.stream().map(it -> new PeerId(it.node(), it.number() + 1)).toList();
+  }
+
+  private static List<ReplicaId> replicasOf(List<PeerId> peers) {
+    return peers == null
+        ? List.of()
+        : peers.stream().map(it -> new ReplicaId(it.getIp(), it.getPort() - 1)).toList();
   }
 
   /**
@@ -87,9 +115,12 @@ public final class RaftLog implements LogStorage, AutoCloseable {
    * a full disk that copies on write, may still tell its peers what it has.
    */
   public void requireSaved() {
-    if (notSaved != null) {
-      throw failure(notSaved);
-    }
+    files.requireSaved();
+  }
+
+  /** The entries up to this one are on disk. */
+  public long syncedIndex() {
+    return files.syncedIndex();
   }
 
   /** Call this before the log is given the entry that follows a checkpoint. */
@@ -99,11 +130,19 @@ public final class RaftLog implements LogStorage, AutoCloseable {
 
   /** The next entry will begin a new file. Any thread may call this. */
   public void endFileSoon() {
-    segments.endNewestSoon();
+    files.endFileSoon();
+  }
+
+  /** To be called now and then, by one thread. */
+  public void tick() {
+    if (System.nanoTime() - tidiedNanos >= LogFiles.TIDY_EVERY_NANOS) {
+      tidiedNanos = System.nanoTime();
+      background.execute(files::tidy);
+    }
   }
 
   public boolean isStuck() {
-    return writing.isStuck() || syncs.isStuck();
+    return files.isStuck();
   }
 
   @Override
@@ -114,17 +153,17 @@ public final class RaftLog implements LogStorage, AutoCloseable {
 
   @Override
   public long getFirstLogIndex() {
-    return segments.firstIndex();
+    return files.firstIndex();
   }
 
   @Override
   public long getLastLogIndex() {
-    return segments.nextIndex() - 1;
+    return files.nextIndex() - 1;
   }
 
   @Override
   public LogEntry getEntry(long index) {
-    Segment.Large large = segments.largeAt(index);
+    Segment.Large large = files.largeAt(index);
     return large == null
         ? read(index)
         : new UnreadEntry(
@@ -134,16 +173,13 @@ public final class RaftLog implements LogStorage, AutoCloseable {
             () -> latch.blow(new IOException("entry " + index + " has left the log")));
   }
 
-  private void keepAsLast(LogEntry entry) {
-    last = segments.largeAt(entry.getId().getIndex()) == null ? new Last(entry) : null;
-  }
-
   private LogEntry read(long index) {
-    Last known = last;
+    Entry known = last;
     try {
-      return known != null && known.index() == index ? known.entry() : segments.read(index);
+      Entry entry = known != null && known.index() == index ? known : files.read(index);
+      return entry == null ? null : toJRaft(entry);
     } catch (IOException | DiskException e) {
-      latch.blow(failure(e));
+      latch.blow(e instanceof IOException io ? DiskException.of(io) : e);
       return null;
     }
   }
@@ -155,6 +191,10 @@ public final class RaftLog implements LogStorage, AutoCloseable {
   }
 
   private long termAt(long index) {
+    Entry known = last;
+    if (known != null && known.index() == index) {
+      return known.term();
+    }
     LogEntry entry = getEntry(index);
     return entry == null ? 0 : entry.getId().getTerm();
   }
@@ -165,24 +205,32 @@ public final class RaftLog implements LogStorage, AutoCloseable {
   }
 
   @Override
-  public int appendEntries(List<LogEntry> entries) {
-    if (!entries.isEmpty()) {
-      syncs.awaitTurn(entries.stream().mapToLong(entry -> entry.getData().remaining()).sum());
-      change(() -> append(entries));
+  public int appendEntries(List<LogEntry> given) {
+    if (!given.isEmpty()) {
+      List<Entry> entries = new ArrayList<>(given.size());
+      long bytes = 0;
+      for (LogEntry entry : given) {
+        entries.add(fromJRaft(entry));
+        bytes += entries.getLast().data().size();
+      }
+      awaitTurn(bytes);
+      files.append(termBefore(entries.getFirst().index()), entries);
       keepAsLast(entries.getLast());
     }
-    return entries.size();
+    return given.size();
   }
 
-  private void append(List<LogEntry> entries) throws IOException {
-    long firstIndex = entries.getFirst().getId().getIndex();
-    var rises = new PrecedingTerms.Rises(termBefore(firstIndex));
-    entries.forEach(entry -> rises.add(entry.getId()));
-    segments.append(entries, syncs);
-    precedingTerms.note(rises);
-    if (segments.firstIndexes().contains(firstIndex)) {
-      precedingTerms.forgetBefore(segments.firstIndex());
+  private void keepAsLast(Entry entry) {
+    last = entry.data().size() < Segment.LARGE_BYTES ? entry : null;
+  }
+
+  /** Waits until a write of this size is due. */
+  private void awaitTurn(long bytes) {
+    long waitNanos = turnNanos + intervalNanos.getAsLong() - System.nanoTime();
+    if (waitNanos > 0 && bytes < LARGE_WRITE_BYTES) {
+      LockSupport.parkNanos(waitNanos);
     }
+    turnNanos = System.nanoTime();
   }
 
   /** 0 if neither the log nor the checkpoint shows it. */
@@ -192,29 +240,26 @@ public final class RaftLog implements LogStorage, AutoCloseable {
     return term == 0 && checkpoint.getIndex() == index - 1 ? checkpoint.getTerm() : term;
   }
 
-  /** Only whole files go, and not at once, so older entries may be back after a restart. */
   @Override
   public boolean truncatePrefix(long firstKept) {
-    change(
-        () -> {
-          if (firstKept > segments.nextIndex()) {
-            reset(firstKept);
-          } else {
-            background.execute(() -> deleteBefore(firstKept));
-          }
-        });
+    if (firstKept > files.nextIndex()) {
+      return reset(firstKept);
+    }
+    files.dropBefore(firstKept);
     return true;
   }
 
   @Override
   public boolean truncateSuffix(long lastKept) {
-    rearrange(() -> segments.truncateFrom(lastKept + 1));
+    files.truncateFrom(lastKept + 1);
+    last = null;
     return true;
   }
 
   @Override
   public boolean reset(long nextIndex) {
-    rearrange(() -> segments.restartAt(nextIndex));
+    files.restartAt(nextIndex);
+    last = null;
     return true;
   }
 
@@ -224,61 +269,7 @@ public final class RaftLog implements LogStorage, AutoCloseable {
 
   /** Waits for a write that is under way, so that the next start has the files to itself. */
   @Override
-  public synchronized void close() {
-    syncs.awaitAll();
-    try {
-      segments.close();
-    } catch (IOException e) {
-      LOG.warn("Could not close a log: {}", e.toString());
-    }
-  }
-
-  /** A sync that fails cuts its file back, so none may be under way when files change. */
-  private void rearrange(Change change) {
-    change(
-        () -> {
-          if (syncs.awaitAll()) {
-            change.make();
-          }
-        });
-    last = null;
-  }
-
-  private interface Change {
-    void make() throws IOException;
-  }
-
-  private synchronized void change(Change change) {
-    writing.start();
-    try {
-      if (!latch.isBlown()) {
-        change.make();
-      }
-    } catch (IOException e) {
-      latch.blow(failure(e));
-    } finally {
-      writing.stop();
-    }
-  }
-
-  private void deleteBefore(long firstKept) {
-    try (GradualDeleter deleter = new GradualDeleter()) {
-      do {
-        LockSupport.parkNanos(BEFORE_DELETING_NANOS);
-      } while (segments.deleteOldestBefore(firstKept, deleter));
-      deleter.shred();
-    } catch (IOException e) {
-      latch.blow(failure(e));
-    }
-  }
-
-  private void loaded(LogEntry entry, PrecedingTerms.Rises rises) {
-    rises.add(entry.getId());
-    keepAsLast(entry);
-    LogRecords.votersIn(entry).ifPresent(configurationsAtOpen::add);
-  }
-
-  private static DiskException failure(Exception e) {
-    return e instanceof IOException io ? DiskException.of(io) : (DiskException) e;
+  public void close() {
+    files.close();
   }
 }

@@ -3,6 +3,7 @@ package io.tenure.raft.snapshot;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.tenure.raft.log.RaftLog;
 import io.tenure.raft.log.Stretch;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -35,7 +36,7 @@ public record CommitPoint(SnapshotMeta meta, long votersSinceIndex) {
     long index = Math.min(mostIndex, log.lastIndex());
     return known
         .filter(point -> point.index() >= index && point.index() <= mostIndex)
-        .or(() -> log.votersAt(index).flatMap(voters -> of(index, log.termAt(index), voters)))
+        .or(() -> log.votersAt(index).map(RaftLog::votersIn).flatMap(voters -> of(index, log.termAt(index), voters)))
         .or(() -> known.flatMap(point -> point.movedTo(index, log.termAt(index))));
   }
 
