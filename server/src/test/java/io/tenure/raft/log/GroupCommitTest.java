@@ -27,22 +27,8 @@ class GroupCommitTest {
       new GroupCommit(
           new FailureLatch(_ -> heard.add("fuse")),
           begun::add,
-          () -> 0,
           () -> follows,
           Duration.ZERO);
-  private Path path;
-  private FileChannel file;
-
-  @BeforeEach
-  void open(@TempDir Path folder) throws IOException {
-    path = Files.createFile(folder.resolve("log"));
-    file = FileChannel.open(path, WRITE);
-  }
-
-  @AfterEach
-  void close() throws IOException {
-    file.close();
-  }
 
   @Test
   void laterSyncEndsFirst_itsAcknowledgementWaitsForTheEarlierOneToo() {
@@ -53,18 +39,20 @@ class GroupCommitTest {
     begun.get(1).run();
     assertThat(heard).isEmpty();
     begun.get(0).run();
-    assertThat(heard).containsExactlyInAnyOrder("first", "second");
+    assertThat(heard).containsExactly("first", "second");
     begun.get(2).run();
     assertThat(heard).contains("third");
   }
 
   @Test
   void syncFails_theFuseBlowsBeforeAnythingIsAcknowledged() {
-    append("entry");
+    syncs.begin(
+        () -> {
+          throw new IOException("Input/output error");
+        });
+    syncs.afterAll(() -> heard.add("entry"));
 
-    Thread.currentThread().interrupt(); // Closes the channel under the sync.
     begun.getFirst().run();
-    Thread.interrupted();
 
     assertThat(heard).containsExactly("fuse", "entry");
   }
@@ -84,7 +72,11 @@ class GroupCommitTest {
 
   private void append(String name) {
     try {
-      syncs.sync(path, file, 0);
+      if (syncs.shouldOverlap()) {
+syncs.begin(() -> {});
+} else {
+syncs.finish(() -> {});
+}
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

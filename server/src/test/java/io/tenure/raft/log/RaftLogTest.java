@@ -33,10 +33,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The log starts with entries 1 to 6, two to a file. Entries 1 and 4 name voters. */
 class RaftLogTest {
-  private static final int SEGMENT_BYTES = 50;
+  private static final int SEGMENT_BYTES = 60;
+  private static final int RECORD_BYTES = LogRecord.OVERHEAD_BYTES + 20;
 
-  @TempDir Path folder;
-  @TempDir Path meta;
+  @TempDir Path replica;
+  private Path folder;
+  private Path meta;
+  private boolean isDirect = true;
   private final List<Throwable> failures = new ArrayList<>();
   private final List<Runnable> background = new ArrayList<>();
   private long committedIndex;
@@ -44,7 +47,9 @@ class RaftLogTest {
   private ConfigurationManager configurations;
 
   @BeforeEach
-  void fill() {
+  void fill() throws IOException {
+    folder = replica.resolve("log");
+    meta = Files.createDirectory(replica.resolve("meta"));
     open();
     log.appendEntries(List.of(voters(1), data(2, 1)));
     log.appendEntries(List.of(data(3, 1), voters(4)));
@@ -57,25 +62,9 @@ class RaftLogTest {
   }
 
   @Test
-  void syncFailsAndSoDoesTheCutAfterIt_theNextStartWritesTheFileAgain() throws IOException {
-    Path newest = Folders.list(folder).getLast();
-    FileTime longAgo = FileTime.fromMillis(0);
-    Files.setLastModifiedTime(newest, longAgo);
-    FileChannel failing = FileChannel.open(newest);
-    failing.close();
-    var syncs =
-        new GroupCommit(
-            new FailureLatch(failures::add), background::add, () -> 0, () -> false, Duration.ZERO);
-    assertThatThrownBy(() -> syncs.sync(newest, failing, 0)).isInstanceOf(IOException.class);
-
-    reopen();
-
-    assertThat(Files.getLastModifiedTime(newest)).isNotEqualTo(longAgo);
-    assertThat(entries()).hasSize(6).endsWith(data(5, 1), data(6, 1));
-  }
-
-  @Test
   void anEarlierProcessMayHaveFailedToSync_everyStartWritesTheNewestFileAgain() throws IOException {
+    isDirect = false;
+    log.close();
     Path newest = Folders.list(folder).getLast();
     FileTime longAgo = FileTime.fromMillis(0);
     Files.setLastModifiedTime(newest, longAgo);
@@ -186,12 +175,12 @@ class RaftLogTest {
   void newestFileIsCutAnywhere_andPaddedWithZeros_theWholeRecordsAreKept() throws IOException {
     Path newest = file(2);
     byte[] whole = Files.readAllBytes(newest);
-    for (int keptBytes = 0; keptBytes < whole.length; keptBytes++) {
+    for (int keptBytes = 0; keptBytes < 2 * RECORD_BYTES; keptBytes++) {
       Files.write(
           newest, Arrays.copyOf(Arrays.copyOf(whole, keptBytes), keptBytes + keptBytes % 20));
       reopen();
 
-      assertThat(log.getLastLogIndex()).isEqualTo(keptBytes < whole.length / 2 ? 4 : 5);
+      assertThat(log.getLastLogIndex()).isEqualTo(keptBytes < RECORD_BYTES ? 4 : 5);
     }
   }
 
@@ -199,7 +188,7 @@ class RaftLogTest {
   void anyByteOfARecordInTheNewestFileIsWrong_theLogEndsBeforeIt_forGood() throws IOException {
     Path newest = file(2);
     byte[] whole = Files.readAllBytes(newest);
-    for (int at = 0; at < whole.length / 2; at++) {
+    for (int at = 0; at < RECORD_BYTES; at++) {
       Files.write(newest, flipped(whole, at));
       reopen();
       assertThat(log.getLastLogIndex()).isEqualTo(4);
@@ -346,7 +335,7 @@ class RaftLogTest {
     log.close();
     for (Path file : List.of(file(1), file(2))) {
       byte[] bytes = Files.readAllBytes(file);
-      Files.write(file, flipped(bytes, bytes.length - 1));
+      Files.write(file, flipped(bytes, 60));
     }
 
     assertThatThrownBy(() -> SetAsideLog.open(folder, new PrecedingTerms(meta)))
@@ -359,13 +348,13 @@ class RaftLogTest {
     committedIndex = 5;
     Path newest = file(2);
     byte[] whole = Files.readAllBytes(newest);
-    for (int at = 0; at < whole.length / 2; at++) {
+    for (int at = 0; at < RECORD_BYTES; at++) {
       Files.write(newest, flipped(whole, at));
 
       assertThatThrownBy(this::reopen).matches(RaftLogTest::isDamage);
       try (SetAsideLog setAside = SetAsideLog.open(folder, new PrecedingTerms(meta))) {
         assertThat(SetAsideLog.entriesIn(setAside.recordsAfter(5, 1), 5))
-            .containsExactly(data(6, 1));
+            .containsExactly(RaftLog.fromJRaft(data(6, 1)));
       }
       assertThat(newest).hasBinaryContent(flipped(whole, at));
     }
@@ -386,9 +375,8 @@ class RaftLogTest {
     Path newest = Folders.list(folder).getLast();
     long firstIndex = Segments.firstIndexOf(newest).orElseThrow();
     byte[] bytes = Files.readAllBytes(newest);
-    long recordBytes = bytes.length / (log.getLastLogIndex() - firstIndex + 1);
     log.close();
-    Files.write(newest, flipped(bytes, (int) ((index - firstIndex + 1) * recordBytes - 1)));
+    Files.write(newest, flipped(bytes, (int) ((index - firstIndex + 1) * RECORD_BYTES - 1)));
     try (SetAsideLog setAside = SetAsideLog.open(folder, new PrecedingTerms(meta))) {
       assertThat(setAside.firstIndex()).isEqualTo(index + 1);
       return setAside.termToMatchAt(index);
@@ -403,16 +391,14 @@ class RaftLogTest {
   private void open() {
     FailureLatch latch = new FailureLatch(failures::add);
     GroupCommit syncs =
-        new GroupCommit(latch, Thread::startVirtualThread, () -> 0, () -> true, Duration.ZERO);
+        new GroupCommit(latch, Thread::startVirtualThread, () -> false, Duration.ZERO);
     log =
         new RaftLog(
-            folder,
-            new PrecedingTerms(meta),
-            SEGMENT_BYTES,
+new LogSettings(replica, SEGMENT_BYTES, () -> false, path -> isDirect && BlockWriter.canBeDirect(path), System::nanoTime),
             committedIndex,
             latch,
             background::add,
-            syncs);
+            syncs, () -> 0);
     configurations = new ConfigurationManager();
     LogStorageOptions options = new LogStorageOptions();
     options.setConfigurationManager(configurations);
