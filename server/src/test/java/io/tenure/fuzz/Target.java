@@ -10,6 +10,7 @@ import io.tenure.edge.http.SocketFuzzer;
 import io.tenure.host.idempotency.FingerprintsFuzzer;
 import io.tenure.net.LinkFuzzer;
 import io.tenure.raft.core.CallsFuzzer;
+import io.tenure.raft.snapshot.CheckpointListFuzzer;
 import io.tenure.runtime.ArgumentsFuzzer;
 import io.tenure.security.tokens.TokenFuzzer;
 import io.tenure.store.shard.LoggedEntryFuzzer;
@@ -39,6 +40,7 @@ enum Target {
   BACKUP(BackupFuzzer.class, BackupFuzzer::fuzzerTestOneInput),
   ENTRY(LoggedEntryFuzzer.class, LoggedEntryFuzzer::fuzzerTestOneInput),
   APPEND(CallsFuzzer.class, CallsFuzzer::fuzzerTestOneInput),
+  CHECKPOINT(CheckpointListFuzzer.class, CheckpointListFuzzer::fuzzerTestOneInput),
   LINK(LinkFuzzer.class, LinkFuzzer::fuzzerTestOneInput);
 
   private static final Pattern ESCAPE = Pattern.compile("\\\\(r|n|x\\p{XDigit}{2})");

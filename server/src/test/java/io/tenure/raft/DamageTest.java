@@ -9,7 +9,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.kv.DiskException;
 import io.tenure.kv.Folders;
-import io.tenure.raft.jraft.RaftCalls;
+import io.tenure.raft.core.Checksums;
 import io.tenure.wire.Address;
 import io.tenure.wire.Leader;
 import io.tenure.wire.RaftMessage;
@@ -181,7 +181,7 @@ class DamageTest extends GroupTestBase {
           piece.setData(ByteString.copyFrom(data));
           // The second time, only the check of the whole checkpoint can notice.
           if (tampered.get() == 2) {
-            piece.setChecksum(RaftCalls.checksum(piece.getData()));
+            piece.setChecksum(Checksums.of(piece.getData()));
           }
           return raft.build();
         });

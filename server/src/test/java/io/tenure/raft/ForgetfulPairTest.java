@@ -3,8 +3,6 @@ package io.tenure.raft;
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.kv.Folders;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.RaftMessage.Call;
@@ -71,9 +69,11 @@ class ForgetfulPairTest {
   @Test
   void allStart_theThirdAsksAsAPartialVoter_andPassesItsLogOn() {
     List<Call> preVotes = new CopyOnWriteArrayList<>();
-    group.network.tamper(
-        message -> {
-          if (message instanceof RaftMessage raft && isPreVoteOfTheThird(raft.getCall())) {
+    group.network.tamperByRoute(
+        (route, message) -> {
+          if (route.from().equals("c")
+              && message instanceof RaftMessage raft
+              && raft.getCall().getKind() == Call.Kind.PRE_VOTE) {
             preVotes.add(raft.getCall());
           }
           return message;
@@ -141,17 +141,5 @@ class ForgetfulPairTest {
 
   private long logBytes(String node) throws IOException {
     return Files.size(Folders.list(group.folder(node).resolve("log")).getLast());
-  }
-
-  private static boolean isPreVoteOfTheThird(Call call) {
-    try {
-      if (call.getKind() != Call.Kind.VOTE) {
-        return false;
-      }
-      RequestVoteRequest request = RequestVoteRequest.parseFrom(call.getBody());
-      return request.getPreVote() && request.getServerId().startsWith("c:");
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException(e);
-    }
   }
 }

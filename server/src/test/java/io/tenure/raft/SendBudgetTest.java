@@ -1,8 +1,8 @@
-package io.tenure.raft.jraft;
+package io.tenure.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.raft.jraft.SendBudget.Account;
+import io.tenure.raft.SendBudget.Account;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -31,7 +31,7 @@ class SendBudgetTest {
     take(first, 15 * MIB);
     take(second, 15 * MIB);
 
-    first.release(first.sent());
+    first.release(15 * MIB);
 
     assertThat(resumed).containsExactly(second);
     assertThat(take(first, 15 * MIB)).isFalse();

@@ -1,4 +1,4 @@
-package io.tenure.raft.jraft;
+package io.tenure.raft;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,11 +40,11 @@ public final class SendBudget {
   final class Account {
     private final String peer;
 
-    /** This includes the next two. */
+    /** This includes the next. */
     private long heldBytes;
 
     private long keptBytes;
-    private long unsentBytes;
+
     private long wantedBytes;
     private Runnable onRoom = () -> {};
     private int unusedTicks;
@@ -59,6 +59,10 @@ public final class SendBudget {
      */
     boolean tryToTake(long bytes, Runnable onRoom) {
       synchronized (SendBudget.this) {
+        if (keptBytes == 0 && !isClosed && costOf(bytes) == 0) {
+          heldBytes += bytes; // As nearly always, it stays within its reserve.
+          return true;
+        }
         if (keptBytes < bytes && !isClosed) {
           wantedBytes = bytes - keptBytes;
           if (!waiting.contains(this)) {
@@ -72,20 +76,9 @@ public final class SendBudget {
           return false;
         }
         keptBytes -= bytes;
-        unsentBytes += bytes;
+
         unusedTicks = 0;
         return true;
-      }
-    }
-
-    /**
-     * All that was taken is now in one request. Returns what to {@link #release} when that ends.
-     */
-    long sent() {
-      synchronized (SendBudget.this) {
-        long bytes = unsentBytes;
-        unsentBytes = 0;
-        return bytes;
       }
     }
 
@@ -98,17 +91,11 @@ public final class SendBudget {
       }
     }
 
-    boolean isWaiting() {
-      synchronized (SendBudget.this) {
-        return waiting.contains(this);
-      }
-    }
-
-    /** To be called a few times a second, since JRaft may stop sending without a word. */
+    /** To be called a few times a second, since a group that waited may no longer want to send. */
     void tick() {
       synchronized (SendBudget.this) {
         if (++unusedTicks == MOST_UNUSED_TICKS) {
-          long bytes = keptBytes + sent();
+          long bytes = keptBytes;
           keptBytes = 0;
           release(bytes);
         }
@@ -124,9 +111,12 @@ public final class SendBudget {
     }
 
     private void add(long bytes) {
-      usedBytes += costOf(bytes);
-      bytesByPeer.merge(peer, costOf(bytes), Long::sum);
-      bytesByPeer.remove(peer, 0L);
+      long cost = costOf(bytes);
+      if (cost != 0) {
+        usedBytes += cost;
+        bytesByPeer.merge(peer, cost, Long::sum);
+        bytesByPeer.remove(peer, 0L);
+      }
       heldBytes += bytes;
     }
 
@@ -138,6 +128,9 @@ public final class SendBudget {
   }
 
   private void serveWaiting() {
+    if (waiting.isEmpty()) {
+      return;
+    }
     Set<String> fullPeers = new HashSet<>();
     for (Account account : List.copyOf(waiting)) {
       long cost = account.costOf(account.wantedBytes);

@@ -1,4 +1,4 @@
-package io.tenure.raft.jraft;
+package io.tenure.raft;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The wall clocks of a leader's peers, as their replies show them. Any thread may use it. */
-public final class PeerClocks {
+final class PeerClocks {
   /** A reading may seem to be ahead by as much as its round trip. */
   private static final long LONGEST_ROUND_TRIP_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -18,15 +18,14 @@ public final class PeerClocks {
 
   private final Map<String, Reading> readings = new ConcurrentHashMap<>();
 
-  /** A peer of an earlier release names no time, which shows as 0. */
   void replied(String peer, long wallMillis, long askedNanos, long nowNanos) {
-    if (wallMillis > 0 && nowNanos - askedNanos <= LONGEST_ROUND_TRIP_NANOS) {
+    if (nowNanos - askedNanos <= LONGEST_ROUND_TRIP_NANOS) {
       readings.put(peer, new Reading(wallMillis, askedNanos));
     }
   }
 
   /** What they show now, for the peers that have replied lately. */
-  public List<Long> wallMillis(long nowNanos) {
+  List<Long> wallMillis(long nowNanos) {
     return readings.values().stream()
         .filter(it -> nowNanos - it.askedNanos <= LONGEST_AGE_NANOS)
         .map(it -> it.wallMillis + NANOSECONDS.toMillis(nowNanos - it.askedNanos))

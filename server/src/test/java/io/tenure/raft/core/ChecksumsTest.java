@@ -1,4 +1,4 @@
-package io.tenure.raft.jraft;
+package io.tenure.raft.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,7 +9,7 @@ import java.util.Random;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
-class BodyChecksumTest {
+class ChecksumsTest {
   @Test
   void aBodyInSeveralKindsOfPieces_hasTheChecksumOfItsBytes() {
     byte[] bytes = new byte[3000];
@@ -22,7 +22,7 @@ class BodyChecksumTest {
     var expected = new CRC32C();
     expected.update(bytes);
 
-    assertThat(BodyChecksum.of(body)).isEqualTo((int) expected.getValue());
+    assertThat(Checksums.of(body)).isEqualTo((int) expected.getValue());
     assertThat(body.toByteArray()).isEqualTo(bytes);
   }
 }
