@@ -3,12 +3,12 @@ package io.tenure.host.state;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.flow.HeapSizes;
+import io.tenure.runtime.Rows;
 import io.tenure.wire.StateKeys;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.Map;
 
 /**
  * Every entry that an object has from one key up to, but not including, another.
@@ -115,10 +115,14 @@ public final class CachedRange {
     return low;
   }
 
-  Map.Entry<ByteString, ByteString> entry(int index) {
+  void addTo(Rows found, int index) {
     int start = startOf(index);
-    return Map.entry(
-        UnsafeByteOperations.unsafeWrap(rows, start + KEY_START, keyLength(start)), valueAt(start));
+    int keyEnd = keyEnd(start);
+    if (largeValue == null) {
+      found.add(rows, start + KEY_START, keyEnd, keyEnd + valueLength(start));
+    } else {
+      found.add(UnsafeByteOperations.unsafeWrap(keyOf(index)), largeValue);
+    }
   }
 
   /** Returns false if the range has to be {@linkplain #splitFor split} first. */

@@ -3,6 +3,7 @@ package io.tenure.host.state;
 import static java.util.Arrays.compareUnsigned;
 
 import com.google.protobuf.ByteString;
+import io.tenure.runtime.Rows;
 import io.tenure.wire.Entry;
 import io.tenure.wire.KeyRange;
 import io.tenure.wire.Page;
@@ -104,8 +105,7 @@ public final class StateCache {
    * Collects the entries of [from, to), lowest first, until there are so many. Returns the key at
    * which its knowledge ended before that, or null.
    */
-  public byte[] readUp(
-      byte[] from, byte[] to, long limit, List<Map.Entry<ByteString, ByteString>> found) {
+  public byte[] readUp(byte[] from, byte[] to, long limit, Rows found) {
     for (byte[] key = from; compareUnsigned(key, to) < 0 && found.size() < limit; ) {
       CachedRange stretch = stretchAt(key);
       if (stretch == null) {
@@ -114,7 +114,7 @@ public final class StateCache {
       touchIfMany(stretch, limit - found.size());
       int end = stretch.countBelow(to);
       for (int i = stretch.countBelow(key); i < end && found.size() < limit; i++) {
-        found.add(stretch.entry(i));
+        stretch.addTo(found, i);
       }
       key = stretch.to;
     }
@@ -122,8 +122,7 @@ public final class StateCache {
   }
 
   /** The same, highest first. */
-  public byte[] readDown(
-      byte[] from, byte[] to, long limit, List<Map.Entry<ByteString, ByteString>> found) {
+  public byte[] readDown(byte[] from, byte[] to, long limit, Rows found) {
     for (byte[] key = to; compareUnsigned(key, from) > 0 && found.size() < limit; ) {
       CachedRange stretch = stretchJustBelow(key);
       if (stretch == null) {
@@ -132,7 +131,7 @@ public final class StateCache {
       touchIfMany(stretch, limit - found.size());
       int start = stretch.countBelow(from);
       for (int i = stretch.countBelow(key) - 1; i >= start && found.size() < limit; i--) {
-        found.add(stretch.entry(i));
+        stretch.addTo(found, i);
       }
       key = stretch.from;
     }
