@@ -38,10 +38,13 @@ One group test failed on the way. A replica that had failed on a full disk check
 
 Three nodes ran in one JVM, 30, 80 and 150 ms apart, with real disks and messages that were encoded and parsed but crossed no socket. Six groups took 250 entries of 2 KB a second each, in an open loop, and their machines did nothing. CPU is that of all threads but the compiler's, for all three replicas and the driver, over 8 s.
 
-| One run each | µs for an entry | Wake-ups | Garbage, kB | Threads |
-|---|--:|--:|--:|--:|
-| JRaft | 623 | 16.9 | 57 | 184 |
-| The core, with a log that syncs every append at once | 606 | 22.0 | 38 | 80 |
+| Three pairs of runs, each pair side by side | µs for an entry | Wake-ups | Garbage, kB | Threads | p50, ms |
+|---|--:|--:|--:|--:|--:|
+| JRaft | 510; 495; 500 | 15.9 to 16.3 | 55 to 56 | 150 to 156 | 31.7 to 31.8 |
+| The core | 442; 432; 439 | 17.0 to 17.3 | 32 | 87 to 89 | 32.0 to 32.1 |
+
+That is an eighth less, on the same files, and on a machine that other work kept full. **The core wakes more threads than JRaft did,** and a commit took 0.3 ms longer there. JRaft's adapters sent on the proposer's thread and acknowledged on the log's, where now both pass through the raft loop.
+With a log that synced every append at once, the core gained nothing: 606 µs beside 623, with 22 wake-ups, in one pair on a quieter machine. So the gain needs the lazy syncs. No request of `peak` has been timed with it.
 
 ## What is left
 
