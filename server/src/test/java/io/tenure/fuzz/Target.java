@@ -2,6 +2,7 @@ package io.tenure.fuzz;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.tenure.raft.log.RecordsFuzzer;
 import io.tenure.backup.BackupFuzzer;
 import io.tenure.edge.http.CallFrameFuzzer;
 import io.tenure.edge.http.Http2Fuzzer;
@@ -9,9 +10,12 @@ import io.tenure.edge.http.HttpFuzzer;
 import io.tenure.edge.http.SocketFuzzer;
 import io.tenure.host.idempotency.FingerprintsFuzzer;
 import io.tenure.net.LinkFuzzer;
+import io.tenure.raft.core.CallsFuzzer;
+import io.tenure.raft.snapshot.CheckpointListFuzzer;
 import io.tenure.runtime.ArgumentsFuzzer;
 import io.tenure.security.tokens.TokenFuzzer;
-import io.tenure.store.shard.LoggedEntryFuzzer;
+import io.tenure.store.shard.BatchFuzzer;
+import io.tenure.store.shard.OldEntryFuzzer;
 import io.tenure.telemetry.TraceFuzzer;
 import io.tenure.yjs.YjsFuzzer;
 import java.io.IOException;
@@ -36,7 +40,11 @@ enum Target {
   ARGUMENTS(ArgumentsFuzzer.class, ArgumentsFuzzer::fuzzerTestOneInput),
   FINGERPRINTS(FingerprintsFuzzer.class, FingerprintsFuzzer::fuzzerTestOneInput),
   BACKUP(BackupFuzzer.class, BackupFuzzer::fuzzerTestOneInput),
-  ENTRY(LoggedEntryFuzzer.class, LoggedEntryFuzzer::fuzzerTestOneInput),
+  APPEND(CallsFuzzer.class, CallsFuzzer::fuzzerTestOneInput),
+  CHECKPOINT(CheckpointListFuzzer.class, CheckpointListFuzzer::fuzzerTestOneInput),
+  BATCH(BatchFuzzer.class, BatchFuzzer::fuzzerTestOneInput),
+  ENTRY(OldEntryFuzzer.class, OldEntryFuzzer::fuzzerTestOneInput),
+  RECORD(RecordsFuzzer.class, RecordsFuzzer::fuzzerTestOneInput),
   LINK(LinkFuzzer.class, LinkFuzzer::fuzzerTestOneInput);
 
   private static final Pattern ESCAPE = Pattern.compile("\\\\(r|n|x\\p{XDigit}{2})");

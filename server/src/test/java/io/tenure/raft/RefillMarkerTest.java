@@ -2,7 +2,7 @@ package io.tenure.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.raft.election.RestartGate.Position;
+import io.tenure.raft.core.Position;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +22,7 @@ class RefillMarkerTest {
   void letIn() throws IOException {
     Files.createDirectory(folder.resolve("meta"));
     var marker = new RefillMarker(folder, Position.EMPTY);
-    marker.update(/* isOver= */ false, Position.EMPTY, 0);
+    marker.update(/* isOver= */ false, Position.EMPTY, 0, true);
     marker.noteFloor(FLOOR);
   }
 

@@ -18,7 +18,7 @@ import java.util.function.BooleanSupplier;
  *
  * <p>One thread at a time may begin writes. Any may wait for them.
  */
-public final class GroupCommit {
+final class GroupCommit {
   private static final int MOST_AT_ONCE = 4;
 
   /** Returns once its bytes are on disk. */
@@ -28,7 +28,6 @@ public final class GroupCommit {
 
   private final FailureLatch latch;
   private final Executor background;
-  private final BooleanSupplier mayOverlap;
   private final long slowNanos;
   private final Queue<CompletableFuture<Void>> latest = new ArrayDeque<>();
   private volatile CompletableFuture<Void> all = CompletableFuture.completedFuture(null);
@@ -36,19 +35,17 @@ public final class GroupCommit {
   private volatile long tookNanos;
 
   /**
-   * @param mayOverlap true only while nothing but an acknowledgement says that an entry is saved
    * @param slow how long a write must take for the next to be worth another thread
    */
-  public GroupCommit(
-      FailureLatch latch, Executor background, BooleanSupplier mayOverlap, Duration slow) {
+  GroupCommit(
+      FailureLatch latch, Executor background, Duration slow) {
     this.latch = latch;
     this.background = background;
-    this.mayOverlap = mayOverlap;
     this.slowNanos = slow.toNanos();
   }
 
   boolean shouldOverlap() {
-    return tookNanos >= slowNanos && mayOverlap.getAsBoolean();
+    return tookNanos >= slowNanos;
   }
 
   /** Returns once this write and all before it have ended. */
@@ -74,7 +71,7 @@ public final class GroupCommit {
    * Runs this once all that has been begun is on disk, or the latch has blown. Actions run in the
    * order given, and must not block.
    */
-  public synchronized void afterAll(Runnable action) {
+  synchronized void afterAll(Runnable action) {
     if (all.isDone()) {
       runOrBlow(action);
     } else {

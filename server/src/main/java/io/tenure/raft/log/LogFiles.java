@@ -25,7 +25,7 @@ final class LogFiles implements AutoCloseable {
   /** How often {@link #tidy} is to be called. */
   static final long TIDY_EVERY_NANOS = Duration.ofSeconds(30).toNanos();
 
-  /** JRaft fails if a truncation overtakes a read that it has begun. */
+  /** Freeing several files at once would hold up the syncs of every group. */
   private static final long BEFORE_DROPPING_NANOS = Duration.ofMillis(50).toNanos();
 
   private static final int FILES_PER_DOUBLING = 64;
@@ -131,15 +131,10 @@ final class LogFiles implements AutoCloseable {
     return segments.nextIndex();
   }
 
-  /** The entries up to this one are on disk. */
-  long syncedIndex() {
-    return syncedIndex;
-  }
-
-  /** Null unless there is such an entry, and it is large. */
-  Segment.Large largeAt(long index) {
+  /** 0 if there is no such entry. */
+  int recordBytesAt(long index) {
     Segment holder = segments.holderOf(index);
-    return holder == null ? null : holder.largeAt(index);
+    return holder == null ? 0 : holder.recordBytesAt(index);
   }
 
   /** Null if there is no such entry. */

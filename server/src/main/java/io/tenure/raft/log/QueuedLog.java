@@ -71,10 +71,10 @@ public final class QueuedLog implements EntryLog {
       Duration slowSync,
       Consumer<Entry> each) {
     this.latch = latch;
-    this.syncs = new GroupCommit(latch, background, () -> true, slowSync);
+    this.syncs = new GroupCommit(latch, background, slowSync);
     this.files = new LogFiles(settings, committedIndex, latch, background, syncs, each);
     this.firstIndexAtOpen = files.firstIndex();
-    String name = "log-" + settings.replicaFolder().getFileName();
+    String name = "raft-log-" + settings.replicaFolder().getFileName();
     this.writer = Thread.ofPlatform().name(name).daemon().unstarted(this::keepWriting);
     writer.start();
   }
@@ -241,10 +241,7 @@ public final class QueuedLog implements EntryLog {
     List<Entry> entries = new ArrayList<>();
     long bytes = 0;
     for (long index = firstIndex; index <= lastIndex; index++) {
-      Segment.Large large = files.largeAt(index);
-      if (large != null
-          && !entries.isEmpty()
-          && bytes + large.sizeBytes() - LogRecord.OVERHEAD_BYTES > mostBytes) {
+      if (!entries.isEmpty() && bytes + files.recordBytesAt(index) - LogRecord.OVERHEAD_BYTES > mostBytes) {
         break;
       }
       Entry entry = files.read(index);

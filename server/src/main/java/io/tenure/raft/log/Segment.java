@@ -27,12 +27,6 @@ import java.util.function.Consumer;
  * before it was reused.
  */
 final class Segment implements Closeable {
-  /** An entry that is larger than this is not read just for its term. */
-  static final int LARGE_BYTES = 256 << 10;
-
-  /** What is known of such an entry without reading it. */
-  record Large(long term, int sizeBytes) {}
-
   final Path path;
   final long firstIndex;
 
@@ -44,8 +38,6 @@ final class Segment implements Closeable {
   private int count;
   private int recordBytes;
   private long generation = Generation.UNKNOWN;
-
-  private final NavigableMap<Long, Large> largeEntries = new ConcurrentSkipListMap<>();
 
   /** It counts as empty until it is loaded. */
   Segment(Path path, long firstIndex) throws IOException {
@@ -74,9 +66,6 @@ final class Segment implements Closeable {
   }
 
   synchronized void add(LogRecord record, int offset) {
-    if (record.sizeBytes() > LARGE_BYTES) {
-      largeEntries.put(nextIndex(), new Large(record.entry().term(), record.sizeBytes()));
-    }
     if (count == offsets.length) {
       offsets = Arrays.copyOf(offsets, 2 * count);
       lengths = Arrays.copyOf(lengths, 2 * count);
@@ -109,9 +98,9 @@ final class Segment implements Closeable {
     return Generation.isPadded(generation()) ? BlockWriter.endOfBlock(endOffset()) : endOffset();
   }
 
-  /** Null unless the entry is here, and is large. */
-  Large largeAt(long index) {
-    return largeEntries.get(index);
+  /** 0 if the entry is not here. */
+  synchronized int recordBytesAt(long index) {
+    return index < firstIndex || index >= nextIndex() ? 0 : lengths[(int) (index - firstIndex)];
   }
 
   /** Null if the entry is not here, or the file has been closed. */
@@ -143,7 +132,6 @@ final class Segment implements Closeable {
     for (int kept = Math.clamp(index - firstIndex, 0, count); count > kept; ) {
       recordBytes -= lengths[--count];
     }
-    largeEntries.tailMap(index).clear();
     return count < before && offsets[count] < usedBytes();
   }
 

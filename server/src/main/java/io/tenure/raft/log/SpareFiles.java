@@ -1,5 +1,6 @@
 package io.tenure.raft.log;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.tenure.kv.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,12 +22,14 @@ final class SpareFiles {
   /** A checkpoint drops about four files. */
   private static final int MOST_FILES = 6;
 
+  /** Counted for the process, since a closed log may still be deleting a file. */
+  private static final AtomicLong FILES_KEPT = new AtomicLong();
+
   /** All of its entries come before this index. */
   private record Spare(Path path, long nextIndex, long keptNanos) {}
 
   private final Path folder;
   private final Queue<Spare> spares = new ArrayDeque<>();
-  private int filesKept;
 
   SpareFiles(Path folder) {
     this.folder = folder;
@@ -43,7 +46,7 @@ final class SpareFiles {
     if (count() >= MOST_FILES || !Files.getAttribute(dropped.path, "unix:nlink").equals(1)) {
       return false;
     }
-    Path path = Files.createDirectories(folder).resolve(nextName());
+    Path path = Files.createDirectories(folder).resolve(dropped.firstIndex + "-" + FILES_KEPT.incrementAndGet());
     Folders.rename(dropped.path, path);
     // Otherwise a crash could bring the old name back, with new contents.
     Folders.sync(dropped.path.getParent());
@@ -55,10 +58,6 @@ final class SpareFiles {
 
   private synchronized int count() {
     return spares.size();
-  }
-
-  private synchronized String nextName() {
-    return Integer.toString(filesKept++);
   }
 
   /** Gives that name to a spare file, if there is one whose entries cannot pass for the new ones. */

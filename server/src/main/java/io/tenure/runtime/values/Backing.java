@@ -3,6 +3,7 @@ package io.tenure.runtime.values;
 import static io.tenure.runtime.values.UnfitValue.nameOf;
 
 import io.tenure.api.spi.KotlinClasses;
+import io.tenure.api.spi.Unread;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -46,7 +47,7 @@ final class Backing {
     for (Field field : FIELDS.get(view.getClass())) {
       Object source = read(view, field);
       if (source != null) {
-        sources.add(source);
+        sources.add(Unread.decoded(source));
       }
     }
     return sources;

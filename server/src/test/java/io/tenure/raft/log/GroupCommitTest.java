@@ -22,12 +22,10 @@ import org.junit.jupiter.api.io.TempDir;
 class GroupCommitTest {
   private final List<Runnable> begun = new ArrayList<>();
   private final List<String> heard = new CopyOnWriteArrayList<>();
-  private volatile boolean follows = true;
   private final GroupCommit syncs =
       new GroupCommit(
           new FailureLatch(_ -> heard.add("fuse")),
           begun::add,
-          () -> follows,
           Duration.ZERO);
 
   @Test
@@ -58,28 +56,27 @@ class GroupCommitTest {
   }
 
   @Test
-  void followerHasBecomeLeader_itsAppendReturnsOnlyOnceAllIsSynced() throws InterruptedException {
-    append("as follower");
-    follows = false;
+  void diskHasBecomeQuick_aWriteReturnsOnlyOnceTheEarlierOnesHaveEnded() throws InterruptedException {
+    append("slow");
 
-    Thread leading = Thread.ofPlatform().start(() -> append("as leader"));
+    Thread quick = Thread.ofPlatform().start(this::finishAWrite);
 
-    assertThat(leading.join(Duration.ofMillis(200))).isFalse();
+    assertThat(quick.join(Duration.ofMillis(200))).isFalse();
     begun.getFirst().run();
-    leading.join();
+    quick.join();
     assertThat(begun).hasSize(1);
   }
 
   private void append(String name) {
+    syncs.begin(() -> {});
+    syncs.afterAll(() -> heard.add(name));
+  }
+
+  private void finishAWrite() {
     try {
-      if (syncs.shouldOverlap()) {
-syncs.begin(() -> {});
-} else {
-syncs.finish(() -> {});
-}
+      syncs.finish(() -> {});
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    syncs.afterAll(() -> heard.add(name));
   }
 }

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
 import com.google.protobuf.ByteString;
 import io.tenure.kv.DiskException;
@@ -95,8 +99,8 @@ class QueuedLogTest {
       write(1, 9000);
     }
     log.dropBefore(9);
-    await().until(() -> Files.exists(replica.resolve("spare/1")));
     await().until(() -> Folders.list(replica.resolve("log")).size() == 1);
+    await().until(() -> Folders.list(replica.resolve("spare")).size() == 2);
     write(1, 10);
     write(1, 10);
     Path file = newest();
@@ -129,7 +133,7 @@ class QueuedLogTest {
     byte[] file = Files.readAllBytes(newest());
     int at = 0;
     for (Entry entry : written) {
-      byte[] body = LogEntryV2CodecFactory.getInstance().encoder().encode(RaftLog.toJRaft(entry));
+      byte[] body = LogEntryV2CodecFactory.getInstance().encoder().encode(toJRaft(entry));
       assertThat(Arrays.copyOfRange(file, at + 8, at + 8 + body.length)).isEqualTo(body);
       at += 8 + body.length;
     }
@@ -140,6 +144,19 @@ class QueuedLogTest {
 
     assertThat(newest()).hasFileName("00000000000000000003.log");
     assertThat(reopen(3)).isEqualTo(written);
+  }
+
+  private static LogEntry toJRaft(Entry entry) {
+    var converted = new LogEntry(EntryType.ENTRY_TYPE_DATA);
+    converted.setId(new LogId(entry.index(), entry.term()));
+    if (entry.namesVoters()) {
+      converted.setType(EntryType.ENTRY_TYPE_CONFIGURATION);
+      converted.setPeers(List.of(new PeerId("a", 3)));
+      converted.setOldPeers(List.of(new PeerId("b", 1)));
+    } else {
+      converted.setData(entry.data().asReadOnlyByteBuffer());
+    }
+    return converted;
   }
 
   private void write(long term, int... sizes) {

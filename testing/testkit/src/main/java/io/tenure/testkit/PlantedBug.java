@@ -19,7 +19,7 @@ public enum PlantedBug {
       "if (tenancy == null) {\n      return Verdict.TENANCY_ENDED;",
       """
       if (tenancy == null) {
-        for (var late : logged.steps()) {
+        for (var late : steps) {
           if (late.commit() != null) write(late.object(), late.commit());
         }
         return Verdict.TENANCY_ENDED;""",
@@ -39,6 +39,9 @@ public enum PlantedBug {
   /** The deploy command ends while a host that is cut off still has its tenancy. */
   DEPLOY_ENDS_EARLY(
       "code/DeployRelay.java", "Duration.ofMillis(longestTenancyMillis).toNanos()", "0"),
+
+  /** A replica acknowledges entries that it has written, and not synced. */
+  LOG_NOT_SYNCED("raft/log/BlockWriter.java", ", DSYNC), true)", "), true)", "raft/log/BlockWriter.java", "file.force(false);", ""),
 
   REPLY_BEFORE_COMMIT("host/commit/OutputGate.java", "if (isClear && ", "if ("),
 

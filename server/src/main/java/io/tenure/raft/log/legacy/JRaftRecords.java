@@ -78,8 +78,8 @@ public final class JRaftRecords {
         case TYPE_FIELD -> type = in.readEnum();
         case TERM_FIELD -> term = in.readInt64();
         case INDEX_FIELD -> index = in.readInt64();
-        case PEERS_FIELD -> peers.add(replicaOf(in.readString()));
-        case OLD_PEERS_FIELD -> oldPeers.add(replicaOf(in.readString()));
+        case PEERS_FIELD -> peers.add(ReplicaId.parseStored(in.readString()));
+        case OLD_PEERS_FIELD -> oldPeers.add(ReplicaId.parseStored(in.readString()));
         case DATA_FIELD -> data = in.readBytes();
         default -> in.skipField(tag);
       }
@@ -109,31 +109,13 @@ public final class JRaftRecords {
     out.writeInt64(INDEX_FIELD, entry.index());
     Voters voters = entry.namesVoters() ? entry.voters() : Voters.NONE;
     for (ReplicaId voter : voters.current()) {
-      out.writeString(PEERS_FIELD, peerOf(voter));
+      out.writeString(PEERS_FIELD, voter.toStored());
     }
     for (ReplicaId voter : voters.old()) {
-      out.writeString(OLD_PEERS_FIELD, peerOf(voter));
+      out.writeString(OLD_PEERS_FIELD, voter.toStored());
     }
     out.writeBytes(DATA_FIELD, entry.namesVoters() ? ByteString.EMPTY : entry.data());
     out.flush();
-  }
-
-  /** JRaft names a replica by a host and a port, which may not be 0. */
-  public static String peerOf(ReplicaId replica) {
-    return replica.node() + ":" + (replica.number() + 1);
-  }
-
-  /**
-   * The reverse of {@link #peerOf}.
-   *
-   * @throws IllegalArgumentException if the text is anything else
-   */
-  public static ReplicaId replicaOf(String peer) {
-    int colon = peer.lastIndexOf(':');
-    if (colon <= 0) {
-      throw new IllegalArgumentException("this names no replica: " + peer);
-    }
-    return new ReplicaId(peer.substring(0, colon), Integer.parseInt(peer.substring(colon + 1)) - 1);
   }
 
   private static int checksumOf(byte[] record) {
