@@ -1,6 +1,5 @@
 package io.tenure.raft;
 
-import io.tenure.raft.log.QueuedLog;
 import io.tenure.kv.DiskException;
 import io.tenure.loop.Stopwatch;
 import io.tenure.raft.core.Checkpoint;
@@ -9,6 +8,7 @@ import io.tenure.raft.core.Raft;
 import io.tenure.raft.core.Voters;
 import io.tenure.raft.election.RestartGate.Standing;
 import io.tenure.raft.log.EntryLog;
+import io.tenure.raft.log.QueuedLog;
 import io.tenure.raft.snapshot.CheckpointTransfers;
 import io.tenure.raft.snapshot.CommitPoint;
 import io.tenure.raft.snapshot.SpareSpace;
@@ -80,7 +80,15 @@ public final class Engine implements AutoCloseable {
 
   private void openLog(Outline outline) {
     long checkpointBytes = context.shared().settings().checkpointBytes();
-    log = QueuedLog.open(context.folder(), Math.clamp(checkpointBytes / 4, 1, MOST_SEGMENT_BYTES), CommitMarkFile.indexIn(context.folder()), context.shared().migration()::keepsOldForm, latch, context.shared().background(), outline::add);
+    log =
+        QueuedLog.open(
+            context.folder(),
+            Math.clamp(checkpointBytes / 4, 1, MOST_SEGMENT_BYTES),
+            CommitMarkFile.indexIn(context.folder()),
+            context.shared().migration()::keepsOldForm,
+            latch,
+            context.shared().background(),
+            outline::add);
   }
 
   /** For the raft loop: does the work unless the replica has failed, and lets Raft act on it. */

@@ -52,8 +52,7 @@ final class LentEntries {
       engine.raft.stepDown(lent.getLogEnd().getTerm());
     }
     try {
-      List<Entry> entries =
-          SetAsideLog.entriesIn(lent.getRecords(), lent.getPrevious().getIndex());
+      List<Entry> entries = SetAsideLog.entriesIn(lent.getRecords(), lent.getPrevious().getIndex());
       boolean mayAppend = !entries.isEmpty() && engine.intake.makeRoomInMemoryFor(0);
       if (mayAppend) {
         engine.raft.appendWithoutLeader(entries);

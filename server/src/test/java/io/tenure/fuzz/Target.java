@@ -2,7 +2,6 @@ package io.tenure.fuzz;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.tenure.raft.log.RecordsFuzzer;
 import io.tenure.backup.BackupFuzzer;
 import io.tenure.edge.http.CallFrameFuzzer;
 import io.tenure.edge.http.Http2Fuzzer;
@@ -11,6 +10,7 @@ import io.tenure.edge.http.SocketFuzzer;
 import io.tenure.host.idempotency.FingerprintsFuzzer;
 import io.tenure.net.LinkFuzzer;
 import io.tenure.raft.core.CallsFuzzer;
+import io.tenure.raft.log.RecordsFuzzer;
 import io.tenure.raft.snapshot.CheckpointListFuzzer;
 import io.tenure.runtime.ArgumentsFuzzer;
 import io.tenure.security.tokens.TokenFuzzer;

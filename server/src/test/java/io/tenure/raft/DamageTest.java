@@ -5,12 +5,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.raft.log.RecordPlaces;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.kv.DiskException;
 import io.tenure.kv.Folders;
 import io.tenure.raft.core.Checksums;
+import io.tenure.raft.log.RecordPlaces;
 import io.tenure.wire.Address;
 import io.tenure.wire.Leader;
 import io.tenure.wire.RaftMessage;

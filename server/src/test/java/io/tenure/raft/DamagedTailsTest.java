@@ -2,8 +2,8 @@ package io.tenure.raft;
 
 import static io.tenure.raft.Group.await;
 
-import io.tenure.raft.log.RecordPlaces;
 import io.tenure.kv.Folders;
+import io.tenure.raft.log.RecordPlaces;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,8 +3,8 @@ package io.tenure.raft;
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.raft.log.RecordPlaces;
 import io.tenure.kv.Folders;
+import io.tenure.raft.log.RecordPlaces;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.RaftMessage.Call;
 import io.tenure.wire.Timeouts;

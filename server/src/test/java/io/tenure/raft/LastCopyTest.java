@@ -4,8 +4,8 @@ import static io.tenure.raft.Group.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.raft.log.RecordPlaces;
 import io.tenure.kv.Folders;
+import io.tenure.raft.log.RecordPlaces;
 import io.tenure.wire.RaftMessage;
 import java.io.IOException;
 import java.io.RandomAccessFile;

@@ -100,7 +100,8 @@ final class BlockWriter implements Closeable {
       while (bufferOffset + buffer.position() < endOffset) {
         makeRoom(1);
         long missingBytes = endOffset - bufferOffset - buffer.position();
-        buffer.put(ZEROS, 0, Math.clamp(missingBytes, 0, Math.min(BLOCK_BYTES, buffer.remaining())));
+        buffer.put(
+            ZEROS, 0, Math.clamp(missingBytes, 0, Math.min(BLOCK_BYTES, buffer.remaining())));
       }
       writeOut(buffer.position());
       if (!syncsAsItWrites) {

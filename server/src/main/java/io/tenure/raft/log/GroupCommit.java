@@ -9,7 +9,6 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 
 /**
  * Runs a log's synced writes. On a slow disk an entry would wait for the write before its own, and
@@ -37,8 +36,7 @@ final class GroupCommit {
   /**
    * @param slow how long a write must take for the next to be worth another thread
    */
-  GroupCommit(
-      FailureLatch latch, Executor background, Duration slow) {
+  GroupCommit(FailureLatch latch, Executor background, Duration slow) {
     this.latch = latch;
     this.background = background;
     this.slowNanos = slow.toNanos();

@@ -241,7 +241,8 @@ public final class QueuedLog implements EntryLog {
     List<Entry> entries = new ArrayList<>();
     long bytes = 0;
     for (long index = firstIndex; index <= lastIndex; index++) {
-      if (!entries.isEmpty() && bytes + files.recordBytesAt(index) - LogRecord.OVERHEAD_BYTES > mostBytes) {
+      if (!entries.isEmpty()
+          && bytes + files.recordBytesAt(index) - LogRecord.OVERHEAD_BYTES > mostBytes) {
         break;
       }
       Entry entry = files.read(index);

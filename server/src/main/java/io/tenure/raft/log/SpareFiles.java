@@ -1,6 +1,5 @@
 package io.tenure.raft.log;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.tenure.kv.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Files that a busy log has dropped, and will soon overwrite. They lie in a folder of their own,
@@ -46,7 +46,9 @@ final class SpareFiles {
     if (count() >= MOST_FILES || !Files.getAttribute(dropped.path, "unix:nlink").equals(1)) {
       return false;
     }
-    Path path = Files.createDirectories(folder).resolve(dropped.firstIndex + "-" + FILES_KEPT.incrementAndGet());
+    Path path =
+        Files.createDirectories(folder)
+            .resolve(dropped.firstIndex + "-" + FILES_KEPT.incrementAndGet());
     Folders.rename(dropped.path, path);
     // Otherwise a crash could bring the old name back, with new contents.
     Folders.sync(dropped.path.getParent());
@@ -60,7 +62,9 @@ final class SpareFiles {
     return spares.size();
   }
 
-  /** Gives that name to a spare file, if there is one whose entries cannot pass for the new ones. */
+  /**
+   * Gives that name to a spare file, if there is one whose entries cannot pass for the new ones.
+   */
   boolean tryToMoveTo(Path path, long firstIndex) throws IOException {
     Spare spare;
     synchronized (this) {

@@ -1,32 +1,22 @@
 package io.tenure.raft.log;
 
-import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.raft.FailureLatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Every sync counts as slow, and one that overlaps ends only when the test runs it. */
 class GroupCommitTest {
   private final List<Runnable> begun = new ArrayList<>();
   private final List<String> heard = new CopyOnWriteArrayList<>();
   private final GroupCommit syncs =
-      new GroupCommit(
-          new FailureLatch(_ -> heard.add("fuse")),
-          begun::add,
-          Duration.ZERO);
+      new GroupCommit(new FailureLatch(_ -> heard.add("fuse")), begun::add, Duration.ZERO);
 
   @Test
   void laterSyncEndsFirst_itsAcknowledgementWaitsForTheEarlierOneToo() {
@@ -56,7 +46,8 @@ class GroupCommitTest {
   }
 
   @Test
-  void diskHasBecomeQuick_aWriteReturnsOnlyOnceTheEarlierOnesHaveEnded() throws InterruptedException {
+  void diskHasBecomeQuick_aWriteReturnsOnlyOnceTheEarlierOnesHaveEnded()
+      throws InterruptedException {
     append("slow");
 
     Thread quick = Thread.ofPlatform().start(this::finishAWrite);

@@ -3,19 +3,17 @@ package io.tenure.raft.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.stream.Stream;
-import java.nio.charset.StandardCharsets;
-import java.io.UncheckedIOException;
-import io.tenure.raft.core.Voters;
-import io.tenure.raft.core.Entry;
-import io.tenure.raft.ReplicaId;
 import com.google.protobuf.ByteString;
 import io.tenure.kv.DiskException;
 import io.tenure.kv.Folders;
 import io.tenure.raft.FailureLatch;
+import io.tenure.raft.ReplicaId;
+import io.tenure.raft.core.Entry;
+import io.tenure.raft.core.Voters;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -24,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -354,7 +353,8 @@ class LogFilesTest {
   }
 
   @Test
-  void droppedFilesAreKeptAndOneIsReused_aMinuteLaterNothingOfTheirEntriesIsLeft() throws IOException {
+  void droppedFilesAreKeptAndOneIsReused_aMinuteLaterNothingOfTheirEntriesIsLeft()
+      throws IOException {
     append(new Entry(7, 1, Entry.Kind.COMMAND, ByteString.copyFromUtf8("secret".repeat(2000))));
     append(data(8, 1), data(9, 1));
     log.dropBefore(8);
@@ -438,7 +438,13 @@ class LogFilesTest {
   private void open() {
     FailureLatch latch = new FailureLatch(failures::add);
     var syncs = new GroupCommit(latch, Thread::startVirtualThread, Duration.ofHours(1));
-    var settings = new LogSettings(replica, segmentBytes, () -> false, path -> isDirect && BlockWriter.canBeDirect(path), () -> nowNanos);
+    var settings =
+        new LogSettings(
+            replica,
+            segmentBytes,
+            () -> false,
+            path -> isDirect && BlockWriter.canBeDirect(path),
+            () -> nowNanos);
     shown.clear();
     log = new LogFiles(settings, committedIndex, latch, background::add, syncs, shown::add);
   }

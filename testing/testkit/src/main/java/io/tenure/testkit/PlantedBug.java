@@ -41,7 +41,13 @@ public enum PlantedBug {
       "code/DeployRelay.java", "Duration.ofMillis(longestTenancyMillis).toNanos()", "0"),
 
   /** A replica acknowledges entries that it has written, and not synced. */
-  LOG_NOT_SYNCED("raft/log/BlockWriter.java", ", DSYNC), true)", "), true)", "raft/log/BlockWriter.java", "file.force(false);", ""),
+  LOG_NOT_SYNCED(
+      "raft/log/BlockWriter.java",
+      ", DSYNC), true)",
+      "), true)",
+      "raft/log/BlockWriter.java",
+      "file.force(false);",
+      ""),
 
   REPLY_BEFORE_COMMIT("host/commit/OutputGate.java", "if (isClear && ", "if ("),
 

@@ -1,7 +1,7 @@
 package io.tenure.schedules.cluster;
 
-import io.tenure.raft.log.RecordPlaces;
 import io.tenure.kv.Folders;
+import io.tenure.raft.log.RecordPlaces;
 import io.tenure.schedules.jvm.Clock;
 import io.tenure.schedules.jvm.Scheduler;
 import java.io.File;

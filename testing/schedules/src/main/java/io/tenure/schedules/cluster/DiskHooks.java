@@ -1,14 +1,14 @@
 package io.tenure.schedules.cluster;
 
-import java.nio.file.StandardOpenOption;
-import java.nio.ByteBuffer;
 import io.tenure.schedules.jvm.Scheduler;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.function.Function;
 import org.rocksdb.Checkpoint;

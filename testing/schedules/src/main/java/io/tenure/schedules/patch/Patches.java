@@ -120,7 +120,10 @@ final class Patches {
     return List.of(
         redirectCalls(SERVER, ".*/FileChannel.force", Hook.of(DiskHooks.class, "sync")),
         redirectCalls(SERVER, ".*/FileChannel.open\\(", Hook.of(DiskHooks.class, "openFile")),
-        redirectCalls("io/tenure/raft/log/BlockWriter.*", ".*/FileChannel.write\\(", Hook.of(DiskHooks.class, "write")),
+        redirectCalls(
+            "io/tenure/raft/log/BlockWriter.*",
+            ".*/FileChannel.write\\(",
+            Hook.of(DiskHooks.class, "write")),
         substituteClass("io/tenure/raft/.*", "java/io/RandomAccessFile", TrackedFile.class),
         redirectCalls(SERVER, "org/rocksdb/RocksDB.open\\(", Hook.of(DiskHooks.class, "openTable")),
         redirectCalls(

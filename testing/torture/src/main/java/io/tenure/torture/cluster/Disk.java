@@ -2,7 +2,6 @@ package io.tenure.torture.cluster;
 
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 
-import io.tenure.raft.log.RecordPlaces;
 import io.tenure.testkit.Folders;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -36,7 +35,9 @@ public record Disk(Path folder) {
   }
 
   /**
-   * Undoes or tears each overwrite that was not synced, and cuts each file back to somewhere between what was synced and what was written. Returns the bytes lost. Names are spared: a folder that was never synced goes unnoticed.
+   * Undoes or tears each overwrite that was not synced, and cuts each file back to somewhere
+   * between what was synced and what was written. Returns the bytes lost. Names are spared: a
+   * folder that was never synced goes unnoticed.
    */
   public long dropUnsynced(RandomGenerator random) throws IOException {
     // Without extended attributes the shim notes nothing, and every file would look unsynced.
@@ -77,7 +78,9 @@ public record Disk(Path folder) {
   }
 
   /** Either none of a write has reached the disk, or any of its sectors may have. */
-  private static long undo(RandomAccessFile file, long offset, byte[] former, RandomGenerator random) throws IOException {
+  private static long undo(
+      RandomAccessFile file, long offset, byte[] former, RandomGenerator random)
+      throws IOException {
     boolean isTorn = random.nextBoolean();
     long bytes = Math.min(former.length, file.length() - offset);
     long lostBytes = 0;
@@ -106,8 +109,8 @@ public record Disk(Path folder) {
     if (!isOfRaftLog(path)) {
       return random.nextLong(Files.size(path) - 16);
     }
-    var records = new RecordPlaces(path);
-    return records.offsetAfter((int) random.nextLong(Math.max(1, records.totalBytes() - 16)));
+    int[] offsets = LogLayout.recordOffsets(path);
+    return offsets[(int) random.nextLong(Math.max(1, offsets.length - 16))];
   }
 
   /** Ends the newest file of each Raft log in mid-record, and returns how many there were. */
@@ -120,7 +123,9 @@ public record Disk(Path folder) {
     }
     for (Path path : newest.values()) {
       try (var file = new RandomAccessFile(path.toFile(), "rw")) {
-        file.setLength(new RecordPlaces(path).offsetFromEnd(random.nextInt(1, 300)));
+        int[] offsets = LogLayout.recordOffsets(path);
+        int keptBytes = offsets.length - random.nextInt(1, 300);
+        file.setLength(keptBytes > 0 ? offsets[keptBytes] : 0);
         file.seek(file.length());
         file.write(noise(random.nextBoolean() ? 0 : random.nextInt(1, 100), random));
       }

@@ -4,18 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import java.nio.file.StandardOpenOption;
-import java.nio.channels.FileChannel;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
@@ -51,7 +51,8 @@ class ShimTest {
       byte[] ones = new byte[8192];
       Arrays.fill(ones, (byte) 1);
       try (var plain = FileChannel.open(path, StandardOpenOption.WRITE);
-          var syncing = FileChannel.open(path, StandardOpenOption.WRITE, StandardOpenOption.DSYNC)) {
+          var syncing =
+              FileChannel.open(path, StandardOpenOption.WRITE, StandardOpenOption.DSYNC)) {
         plain.force(false);
         plain.write(ByteBuffer.wrap(ones), ones.length);
         syncing.write(ByteBuffer.wrap(ones), 0);
@@ -60,7 +61,8 @@ class ShimTest {
   }
 
   @Test
-  void powerLoss_bringsBackWhatAnUnsyncedWriteReplaced_andSparesAWriteThatSyncs() throws IOException {
+  void powerLoss_bringsBackWhatAnUnsyncedWriteReplaced_andSparesAWriteThatSyncs()
+      throws IOException {
     run(Overwriter.class, 0);
     disk.dropUnsynced(new SplittableRandom(1));
 
