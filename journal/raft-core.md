@@ -30,6 +30,8 @@ Three things behave differently.
 Fourteen transcripts show every message and write of a short story. `StormTest` plays 200 seeds of loss, repetition, reordering, lagging disks, crashes and changes of voters, and checks invariants against the disks rather than the replicas' word. It replaces ten rules by constants, one at a time, and each is caught.
 It does not reliably build the case in which an earlier term's entry is committed by counting, so a transcript covers that rule. Old and empty disks are the gate's matter, and the group tests and the schedules cover them.
 
+The simulation of the whole cluster also plays some 500 of its storms with the core in place of its fake log, under the same faults and oracles. There it has the real election timer, but no gate and no checkpoints.
+
 The group tests and the schedules kept their workloads, seeds and limits. The schedules now watch the core's methods where they watched JRaft's. JRaft's locks were where they switched threads, so they now also switch before each task of a replica and each step of its applier.
 
 One group test failed on the way. A replica that had failed on a full disk checked the disk only once it ran again, so an edge that asked in between was not told. The check now begins at the failure.
