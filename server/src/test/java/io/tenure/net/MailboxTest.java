@@ -163,7 +163,11 @@ class MailboxTest {
     page.getPageBuilder().addEntriesBuilder().setUnknownFields(unknown);
     Call.Builder call = Call.newBuilder();
     call.getOriginBuilder().addAllWaiting(Collections.nCopies(10_000, ""));
-    return List.of(named("unknown fields", page.build()), named("empty texts", call.build()));
+    Call withPayload = call.clone().setArguments(ByteString.copyFrom(new byte[30_000])).build();
+    return List.of(
+        named("unknown fields", page.build()),
+        named("empty texts", call.build()),
+        named("empty texts beside a larger payload", withPayload));
   }
 
   /** Expected to fail: see journal/bugs/peer-fills-a-node-through-its-links.md. */
