@@ -52,3 +52,14 @@ With a log that synced every append at once, the core gained nothing: 606 µs be
 
 - The log's files still have JRaft's encoding, and `raft/log` uses JRaft's classes to write it. `ThreadedLog` and `StoredEntries` stand between those and `EntryLog`. They go, with the dependency, when the log is rewritten. Until then a start reads its log twice.
 - The raft loop is a thread of its own. `Replicas` makes it, and everything else takes any `Loop`. On the links' thread, each message would wake one thread less at each end.
+
+## What has been run
+
+| | |
+|---|---|
+| Passed, before the flat commits were merged | the 235 tests of `raft`'s groups and parts; `SchedulesTest`; torture's `FixedSeedsTest` and `SlowDisksTest`, and five planted bugs; 2,500 seeds of `StormTest` |
+| Passed, with the flat commits | the other three planted bugs; the nodes' start on all seven sets of old data; the simulation's storms on the core |
+| Checked by hand | All 69 checkpoints and 132 votes of the old data open. JRaft's own reader accepts each list of files as this build writes it again |
+| Not run | the whole suite; the other system tests, among them old backups; `TypeScriptSeedTest`; the check from outside; an earlier release on files that this build has written; any benchmark of requests |
+
+A tree that was built before this change needs a clean build. Otherwise two deleted files under `META-INF/services` stay in the jar, and halt a node as it reads its log.
