@@ -30,6 +30,8 @@ Three things behave differently.
 Fourteen transcripts show every message and write of a short story. `StormTest` plays 200 seeds of loss, repetition, reordering, lagging disks, crashes and changes of voters, and checks invariants against the disks rather than the replicas' word. It replaces ten rules by constants, one at a time, and each is caught.
 It does not reliably build the case in which an earlier term's entry is committed by counting, so a transcript covers that rule. Old and empty disks are the gate's matter, and the group tests and the schedules cover them.
 
+The simulation of the whole cluster also plays some 500 of its storms with the core in place of its fake log, under the same faults and oracles. There it has the real election timer, but no gate and no checkpoints.
+
 The group tests and the schedules kept their workloads, seeds and limits. The schedules now watch the core's methods where they watched JRaft's. JRaft's locks were where they switched threads, so they now also switch before each task of a replica and each step of its applier.
 
 One group test failed on the way. A replica that had failed on a full disk checked the disk only once it ran again, so an edge that asked in between was not told. The check now begins at the failure.
@@ -50,3 +52,14 @@ With a log that synced every append at once, the core gained nothing: 606 µs be
 
 - The log's files still have JRaft's encoding, and `raft/log` uses JRaft's classes to write it. `ThreadedLog` and `StoredEntries` stand between those and `EntryLog`. They go, with the dependency, when the log is rewritten. Until then a start reads its log twice.
 - The raft loop is a thread of its own. `Replicas` makes it, and everything else takes any `Loop`. On the links' thread, each message would wake one thread less at each end.
+
+## What has been run
+
+| | |
+|---|---|
+| Passed, before the flat commits were merged | the 235 tests of `raft`'s groups and parts; `SchedulesTest`; torture's `FixedSeedsTest` and `SlowDisksTest`, and five planted bugs; 2,500 seeds of `StormTest` |
+| Passed, with the flat commits | the other three planted bugs; the nodes' start on all seven sets of old data; the simulation's storms on the core |
+| Checked by hand | All 69 checkpoints and 132 votes of the old data open. JRaft's own reader accepts each list of files as this build writes it again |
+| Not run | the whole suite; the other system tests, among them old backups; `TypeScriptSeedTest`; the check from outside; an earlier release on files that this build has written; any benchmark of requests |
+
+A tree that was built before this change needs a clean build. Otherwise two deleted files under `META-INF/services` stay in the jar, and halt a node as it reads its log.
