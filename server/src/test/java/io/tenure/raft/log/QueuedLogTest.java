@@ -5,11 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
-import com.alipay.sofa.jraft.entity.LogEntry;
-import com.alipay.sofa.jraft.entity.LogId;
-import com.alipay.sofa.jraft.entity.PeerId;
-import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
 import com.google.protobuf.ByteString;
 import io.tenure.kv.DiskException;
 import io.tenure.kv.Folders;
@@ -22,7 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -131,32 +126,19 @@ class QueuedLogTest {
     log.append(0, List.copyOf(written));
     write(1, 300);
     byte[] file = Files.readAllBytes(newest());
-    int at = 0;
-    for (Entry entry : written) {
-      byte[] body = LogEntryV2CodecFactory.getInstance().encoder().encode(toJRaft(entry));
-      assertThat(Arrays.copyOfRange(file, at + 8, at + 8 + body.length)).isEqualTo(body);
-      at += 8 + body.length;
-    }
-    assertThat(file).hasSize(at);
+    // Each record's length and checksum, and then what the encoder of JRaft 1.4.1 gives.
+    assertThat(HexFormat.of().formatHex(file))
+        .matches(
+            "00000018.{8}bbd201000000080310011801"
+                + "2203613a332a03623a313200"
+                + "0000013b.{8}bbd201000000080210011802"
+                + "32ac02(78){300}");
 
     keepsOldForm = false;
     write(1, 10);
 
     assertThat(newest()).hasFileName("00000000000000000003.log");
     assertThat(reopen(3)).isEqualTo(written);
-  }
-
-  private static LogEntry toJRaft(Entry entry) {
-    var converted = new LogEntry(EntryType.ENTRY_TYPE_DATA);
-    converted.setId(new LogId(entry.index(), entry.term()));
-    if (entry.namesVoters()) {
-      converted.setType(EntryType.ENTRY_TYPE_CONFIGURATION);
-      converted.setPeers(List.of(new PeerId("a", 3)));
-      converted.setOldPeers(List.of(new PeerId("b", 1)));
-    } else {
-      converted.setData(entry.data().asReadOnlyByteBuffer());
-    }
-    return converted;
   }
 
   private void write(long term, int... sizes) {
