@@ -50,7 +50,6 @@ With a log that synced every append at once, the core gained nothing: 606 µs be
 
 ## What is left
 
-- The log's files still have JRaft's encoding, and `raft/log` uses JRaft's classes to write it. `ThreadedLog` and `StoredEntries` stand between those and `EntryLog`. They go, with the dependency, when the log is rewritten. Until then a start reads its log twice.
 - The raft loop is a thread of its own. `Replicas` makes it, and everything else takes any `Loop`. On the links' thread, each message would wake one thread less at each end.
 
 ## What has been run

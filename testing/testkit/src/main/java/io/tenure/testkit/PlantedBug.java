@@ -50,6 +50,9 @@ public enum PlantedBug {
       "file.force(false);",
       ""),
 
+  /** On a slow disk, a replica acknowledges entries whose sync has only begun. */
+  ACK_BEFORE_SYNC("raft/log/GroupCommit.java", "if (all.isDone()) {", "if (true) {"),
+
   REPLY_BEFORE_COMMIT("host/commit/OutputGate.java", "if (isClear && ", "if ("),
 
   READ_AFTER_LEASE(
