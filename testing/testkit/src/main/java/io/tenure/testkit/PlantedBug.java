@@ -50,8 +50,14 @@ public enum PlantedBug {
       "file.force(false);",
       ""),
 
-  /** On a slow disk, a replica acknowledges entries whose sync has only begun. */
-  ACK_BEFORE_SYNC("raft/log/GroupCommit.java", "if (all.isDone()) {", "if (true) {"),
+  /** On a slow disk, a replica acknowledges any number of entries whose sync has only begun. */
+  ACK_BEFORE_SYNC(
+      "raft/log/GroupCommit.java",
+      "if (all.isDone()) {",
+      "if (true) {",
+      "raft/log/GroupCommit.java",
+      "latest.size() == MOST_AT_ONCE",
+      "false"),
 
   REPLY_BEFORE_COMMIT("host/commit/OutputGate.java", "if (isClear && ", "if ("),
 
