@@ -272,7 +272,7 @@ The names in those files were not enough. Several name tests that have since bee
 
 ## A baseline of 02eea3b8
 
-So far 207 of the scripts have run once on 02eea3b8, in alphabetical order with their folders, from the first to `operator/`. They had the lowest priority on a machine that was overloaded, so a failure may be that load's doing. 190 passed. These did not:
+So far about 210 of over 500 scripts have run once on 02eea3b8, in alphabetical order with their folders, from the first to `operator/`. They had the lowest priority on a machine that was overloaded, so a failure may be that load's doing. 190 passed. These did not:
 
 | Result | Scripts |
 |---|---|

@@ -473,3 +473,4 @@ Both are `--pin --cores 2 --rate 1200 --faults known` on twelve cores. Neither l
 | Commit | The machine | Requests | Broken | The longest waits |
 |---|---|--:|---|---|
 | ec460f34 | builds and other clusters used the same cores | 840,000 | **8, 17, 31** | 449 waits over 10 s: 23.0 s in `fill:100`, 17.9 s in `moved-to-restarted:501`, 16.6 s in `old-disk:502` and from the cold start, 13.1 s in `move-from-frozen:400` |
+| c13adb6d | nearly quiet | 656,000 | kept | 5.3 s in `all-killed:503`, 4.8 s in `move-from-frozen:400` |

@@ -61,3 +61,19 @@ These are runs of `peak` for 40 s after 20, with 500,000 objects and none dorman
 So a request costs 0.94 of what it did. The first three runs lost over 1% of their time, and say nothing of waits. The steps were not timed one by one on that machine.
 
 **Each step so far has missed its budget, because each kept the layers around it.** No mechanism between the socket and the turn is large. The next gains have to come from one serving loop and from Raft on the links' thread, which remove wake-ups, and not from further trimming.
+
+## What is kept in history
+
+Two steps are commits in main's history, and not in its tree, because neither has had the whole suite. A plain merge brings nothing, so apply the difference.
+
+| Step | Take it up with | State |
+|---|---|---|
+| All groups on `raft.core` | `git diff --binary 8d8e7195 8b48a3c4 \| git apply -3` | It passed the group tests, the schedules, most of torture and 520 storms of the simulation. An entry costs 438 µs instead of 502, and 0.4 ms more. Its `journal/raft-core.md` has the rest |
+| The same, with the overwritten log and without JRaft's jar | `git diff --binary 8d8e7195 597cb5e6 \| git apply -3` | Old releases' data has not been shown to open. It keeps a log for each replica, but one for a node took a third to a half of the CPU, so reopen that choice. Its `journal/overwritten-log.md` has the rest |
+
+Both change fault tests, which need a second reader.
+
+## Failover
+
+Nothing has changed, and there is no figure at peak. One attempt at `peak-region-loss` ended in its first run, in which 02eea3b8 was already far behind its load and the machine then failed.
+At 1,200 requests a second, [the check from outside](outside-runs.md#runs-after-the-fixes-to-wrong-answers) kept every promise on quiet cores, with waits of at most 5.3 s. On shared cores it broke the 10 s.
