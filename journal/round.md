@@ -71,7 +71,7 @@ Two steps are commits in main's history, and not in its tree, because neither ha
 | All groups on `raft.core` | `git diff --binary 8d8e7195 8b48a3c4 \| git apply -3` | It passed the group tests, the schedules, most of torture and 520 storms of the simulation. An entry costs 438 µs instead of 502, and 0.4 ms more. Its `journal/raft-core.md` has the rest |
 | The same, with the overwritten log and without JRaft's jar | `git diff --binary 8d8e7195 597cb5e6 \| git apply -3` | Old releases' data has not been shown to open. It keeps a log for each replica, but one for a node took a third to a half of the CPU, so reopen that choice. Its `journal/overwritten-log.md` has the rest |
 
-Both change fault tests, which need a second reader.
+Both change fault tests, which need a second reader, and neither has a tester's verdict.
 
 ## Failover
 
