@@ -34,7 +34,7 @@ Still to do:
 
 - Planted bugs are still edits of source text, and `DeployStorm` has not got its power to find `MOVE_WITHOUT_MARK` back.
 - [The baseline of the defect scripts](defect-scripts.md#a-baseline-of-02eea3b8) is only two fifths done.
-- [The suite](test-suite.md#stages) has not passed three times in a row, and takes just over 15 minutes.
+- [The suite](test-suite.md#stages) has passed once, and not yet three times in a row.
 
 ## The data path
 
@@ -71,7 +71,12 @@ Two steps are commits in main's history, and not in its tree, because neither ha
 | All groups on `raft.core` | `git diff --binary 8d8e7195 8b48a3c4 \| git apply -3` | It passed the group tests, the schedules, most of torture and 520 storms of the simulation. An entry costs 438 µs instead of 502, and 0.4 ms more. Its `journal/raft-core.md` has the rest |
 | The same, with the overwritten log and without JRaft's jar | `git diff --binary 8d8e7195 597cb5e6 \| git apply -3` | Old releases' data has not been shown to open. It keeps a log for each replica, but one for a node took a third to a half of the CPU, so reopen that choice. Its `journal/overwritten-log.md` has the rest |
 
-Both change fault tests, which need a second reader, and neither has a tester's verdict.
+The log has had no tester or second reader. The driver's tester found no lost write, and 29 of 30 new schedules passed, but the verdict was **not yet sound to land:**
+
+- `./tenure schedules --seeds 910010` fails with `no-progress`. Nobody knows whether JRaft does too.
+- `checks/upgrade.js` with `habit` failed once on an overloaded machine, so going back before the commit point is not shown.
+- By reading: a leader's syncs overlap and each resets `GroupCommit.begunNanos`, so a hung disk is noticed late, and now stops its writes. `isFloorSynced` is always true where it matters.
+- `LogMemoryTest` and `VoteFileTest` became weaker, and the deleted tests of `SendWindow`, `Slack` and `LogMatching` have no direct successors.
 
 ## Failover
 

@@ -80,3 +80,5 @@ The server's tests, torture and the system tests ran in a chain, for 25 minutes.
 
 That run failed `GrowthTest`. Its cluster had no distances, but had measured 24 ms between two regions at its cold start, and keeps such a figure for good. All the test's counters in region b ended up in a, from where they were called, so they had very probably followed their callers.
 A run with a real 12 ms did not repeat it. The test now asks for those homes. The wrong distance itself is an open bug, and may fail other tests.
+
+The next run, of d34b079e on a quiet machine, passed its 6,714 tests in 13:36.
