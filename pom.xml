@@ -39,7 +39,6 @@
     <!-- The same sources give the same jars, so a rebuild alone does not rename a new project's artifacts. -->
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <build.folder>target</build.folder>
-    <!-- JRaft's generated messages need a 3.x runtime. -->
     <protobuf.version>3.25.5</protobuf.version>
     <slf4j.version>2.0.20</slf4j.version>
   </properties>

@@ -45,7 +45,7 @@ Numbers are little-endian. A record begins with its length, so whoever passes it
 | Commit | epoch, sequence | *parts*, each with a kind and a length: write, delete, event, key (a UUID as 16 bytes or text, fingerprint, status, result), and rare (clears, deletion, strikes, the rest of a key's record) |
 | Batch | an envelope: tenancy, number, flags | operations |
 | Entry | an envelope: format, the proposer's term and count | commands. A batch's operations are the host's own bytes |
-| Log record | checksum, length, group, index, term, kind, and the generation of its file | the entry's own bytes |
+| Log record | marker, kind, length, the generation of its file, index, term | the entry's own bytes, and a checksum |
 
 - **One form.** Java, TypeScript, SQL, transactions, moves and the archive all use this commit. An old log's entry is turned into a new one as it is read, in `legacy`, and then meets the same rules.
 - **Checked once.** Bytes from another node are checked where they come in, in one walk that allocates nothing. After that, accessors trust them. No hash that a peer sends decides where data is stored.

@@ -23,22 +23,6 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>com.alipay.sofa</groupId>
-      <artifactId>jraft-core</artifactId>
-      <version>1.4.1</version>
-      <exclusions>
-        <!-- Raft's messages travel on our own transport. -->
-        <exclusion>
-          <groupId>com.alipay.sofa</groupId>
-          <artifactId>bolt</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>org.openjdk.jmh</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
-    <dependency>
       <groupId>org.rocksdb</groupId>
       <artifactId>rocksdbjni</artifactId>
       <version>10.10.1</version>

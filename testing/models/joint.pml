@@ -4,7 +4,7 @@
  *
  * The voters change from A, B and LEAVING to A, B and ARRIVING. A replica is a "partial voter"
  * while its log ends in the joint configuration and it is in only one of the two sets. A restart
- * gate may never hear of such a replica, so JointConsensus has rules for it. This model shows that
+ * gate may never hear of such a replica, so VoterChange has rules for it. This model shows that
  * each of them is needed.
  *
  * With SHRINK nobody arrives, so A and B are left as the only voters. With GROW nobody leaves, so

@@ -207,7 +207,7 @@ inline stand() {
   askedByB[term[r]] = askedByB[term[r]] | (r == B -> only(lastTerm[r]) : 0)
 }
 
-/* As in JRaft, whoever has the vote gets it again, whatever log it names this time. */
+/* As in Roles, whoever has the vote gets it again, whatever log it names this time. */
 inline vote(peer, t, log) {
   follow(r, t);
   if

@@ -95,5 +95,14 @@ static int sync_file(int file) {
   return 0;
 }
 
+// A write with O_DSYNC is a sync too.
+ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
+  static __typeof__(pwrite64) *real;
+  if (!real) real = dlsym(RTLD_NEXT, "pwrite64");
+  ssize_t written = real(file, bytes, count, offset);
+  if (written > 0 && fcntl(file, F_GETFL) & O_DSYNC) sync_file(file);
+  return written;
+}
+
 int fsync(int file) { return sync_file(file); }
 int fdatasync(int file) { return sync_file(file); }

@@ -106,7 +106,6 @@ class ArchitectureTest {
 
   @Test
   void eachLibrary_staysBehindItsPackage() {
-    confine("com.alipay..", "io.tenure.raft..");
     confine("org.bouncycastle..", "io.tenure.security..");
     confine("software.amazon..", "io.tenure.backup.storage");
     confine("com.nimbusds..", "io.tenure.security.tokens");

@@ -36,7 +36,7 @@ final class DataFolder {
   private final String owner;
   private final int formatAtStart;
   private final ClusterMark mark;
-  private int markedFormat;
+  private volatile int markedFormat;
 
   @SuppressWarnings("FieldCanBeLocal") // The lock would go when its channel was collected.
   private final FileChannel lock;
@@ -96,6 +96,11 @@ final class DataFolder {
 
   int formatAtStart() {
     return formatAtStart;
+  }
+
+  /** No build without this format can open the folder. Any thread may ask. */
+  int markedFormat() {
+    return markedFormat;
   }
 
   /** Keeps builds without this format from opening the folder. Any thread may call this. */

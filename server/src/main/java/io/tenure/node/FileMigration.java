@@ -10,7 +10,7 @@ import java.nio.file.Path;
  * The one place where a replica's files leave the form that an earlier release can open.
  *
  * <p>Only the map's replica opens before the upgrade's commit point, since it has to log that. It
- * keeps its files in their old form until it next opens them.
+ * keeps its files in their old form until the folder is marked.
  */
 record FileMigration(DataFolder data, RequiredFormat required) implements Migration {
   @Override
@@ -19,5 +19,10 @@ record FileMigration(DataFolder data, RequiredFormat required) implements Migrat
       // No file may change its form while an earlier release could still open the folder.
       data.markFormat(required.get());
     }
+  }
+
+  @Override
+  public boolean keepsOldForm() {
+    return data.markedFormat() < Formats.OLDEST_SERVED;
   }
 }

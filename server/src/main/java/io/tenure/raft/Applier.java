@@ -1,95 +1,86 @@
 package io.tenure.raft;
 
-import com.alipay.sofa.jraft.Closure;
-import com.alipay.sofa.jraft.Iterator;
-import com.alipay.sofa.jraft.Status;
-import com.alipay.sofa.jraft.conf.Configuration;
-import com.alipay.sofa.jraft.core.StateMachineAdapter;
-import com.alipay.sofa.jraft.entity.LeaderChangeContext;
-import com.alipay.sofa.jraft.error.RaftError;
-import com.alipay.sofa.jraft.error.RaftException;
-import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
-import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.group.Machine;
-import io.tenure.kv.DiskException;
 import io.tenure.kv.RocksTable;
-import io.tenure.raft.jraft.PeerClocks;
-import io.tenure.raft.jraft.RaftNode;
-import io.tenure.raft.log.GradualDeleter;
-import io.tenure.raft.log.RaftLog;
+import io.tenure.loop.Drain;
+import io.tenure.raft.core.Checkpoint;
+import io.tenure.raft.core.Entry;
+import io.tenure.raft.core.Listener;
+import io.tenure.raft.core.Position;
+import io.tenure.raft.core.Voters;
+import io.tenure.raft.log.EntryLog;
 import io.tenure.raft.snapshot.CheckpointFiles;
-import io.tenure.raft.snapshot.CheckpointSchedule;
-import io.tenure.raft.snapshot.LogRetention;
 import io.tenure.wire.Address;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
- * JRaft's state machine: it owns the table, feeds the machine, and makes and installs checkpoints.
- * JRaft calls it on one thread.
+ * Owns a replica's table, and feeds its machine what Raft has decided. Its methods only queue work,
+ * which the machine's loop does in the order given.
  */
-final class Applier extends StateMachineAdapter implements AutoCloseable {
-  private final ReplicaContext context;
-  private final FailureLatch latch;
-  private final RaftNode raft;
-  private final CheckpointSchedule schedule;
-  private final LogRetention retention;
-  final Proposals proposals;
-  private final Path tableFolder;
-  private final RaftLog log;
-  private final long firstLogIndex;
-  private volatile RocksTable table;
-  private volatile String leader = "";
-  private volatile long appliedIndex;
-  private volatile GradualDeleter olderFiles = new GradualDeleter();
-  private boolean hasMachine;
-  private long term;
+final class Applier implements Listener, AutoCloseable {
+  /** The machine's messages and timers get their turns, however long a replay is. */
+  private static final long TURN_NANOS = Duration.ofMillis(1).toNanos();
 
-  Applier(
-      ReplicaContext context,
-      FailureLatch latch,
-      RaftNode raft,
-      CheckpointSchedule schedule,
-      LogRetention retention,
-      RaftLog log,
-      PeerClocks peerClocks) {
-    this.retention = retention;
-    this.context = context;
-    this.latch = latch;
-    this.raft = raft;
-    this.schedule = schedule;
-    this.log = log;
-    this.firstLogIndex = log.getFirstLogIndex();
-    this.tableFolder = context.folder().resolve("table");
-    openTable();
-    this.proposals =
-        new Proposals(
-            raft::propose, System::nanoTime, peerClocks, context.shared().memory().proposed());
+  private interface Work {
+    void run() throws IOException;
   }
 
-  /** Call once JRaft has started, and so has brought the table up to the last checkpoint. */
-  synchronized void startMachine() {
-    hasMachine = true;
-    String node = context.shared().node();
-    var outbox = context.shared().outboxes().apply(Address.replica(node, context.group()));
-    context
-        .runner()
-        .start(
-            latch,
-            loop ->
-                context
-                    .machines()
-                    .create(
-                        new Machine.Parts(context.group(), node, table, proposals, loop, outbox)));
+  /** It is done once the entries up to this index have been applied. */
+  private record Step(long index, Work work) {}
+
+  private final Engine engine;
+  private final ReplicaContext context;
+  private final CommittedLog committed;
+  private final Queue<Step> steps = new ConcurrentLinkedQueue<>();
+  private final Drain drain;
+  private final Path tableFolder;
+
+  private volatile RocksTable table;
+  private volatile String leader = "";
+
+  /** The last entry that the table has. At a start, it may be ahead of the next. */
+  private volatile long appliedIndex;
+
+  /** The last entry that has come by, whether it was applied, skipped, or Raft's own. */
+  private volatile long passedIndex;
+
+  // Only the machine's loop uses these, once it has begun.
+  private long passedTerm;
+  private Voters voters = Voters.NONE;
+  private long leaderTerm;
+
+  Applier(Engine engine, EntryLog log) {
+    this.engine = engine;
+    this.context = engine.context;
+    this.committed = new CommittedLog(log);
+    this.drain = new Drain(context.runner()::execute, this::takeATurn);
+    this.tableFolder = context.folder().resolve("table");
+    openTable();
+  }
+
+  /** Brings the table up to the replica's checkpoint, and starts the machine. It waits for both. */
+  void start(Checkpoint checkpoint, Path folder) throws IOException {
+    if (appliedIndex < checkpoint.index()) {
+      CheckpointFiles.verify(context.shared().rocks(), folder, checkpoint);
+      replaceTable(folder);
+    }
+    skipTo(checkpoint);
+    inTurn(this::startMachine);
+    context.runner().awaitTasks();
   }
 
   RocksTable table() {
     return table;
   }
 
+  /** As the machine has been told. */
   String leader() {
     return leader;
   }
@@ -98,186 +89,166 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
     return appliedIndex;
   }
 
+  long passedIndex() {
+    return passedIndex;
+  }
+
+  long heldBytes() {
+    return committed.heldBytes();
+  }
+
+  void freeMemory() {
+    committed.freeMemory();
+  }
+
   @Override
-  public void onApply(Iterator entries) {
-    // Once the fuse has blown the rest only pass by. The next start resumes from the table.
-    for (; entries.hasNext(); entries.next()) {
-      long index = entries.getIndex();
-      ByteString entry = UnsafeByteOperations.unsafeWrap(entries.getData());
-      schedule.applied(entry.size());
-      if (entries.done() != null) {
-        entries.done().run(Status.OK());
-      }
-      if (index > appliedIndex) {
-        context.shared().memory().applying().run(entry.size(), () -> apply(index, entry));
-      }
-    }
-    checkpointIfDue();
+  public void committed(long lastIndex, List<Entry> inMemory) {
+    committed.extendTo(lastIndex, inMemory);
+    drain.schedule();
   }
 
-  private void apply(long index, ByteString entry) {
-    callMachine(
-        machine -> {
-          machine.apply(index, entry);
-          appliedIndex = index;
-        });
-  }
-
-  /**
-   * To be called from time to time as well. JRaft skips a checkpoint if it has not yet noted that
-   * the entries were applied, and one that was held back may fall due with no further entry.
-   */
-  void checkpointIfDue() {
-    if (schedule.begin(context.loop().nanoTime())) {
-      // Not from JRaft's thread: the request would wait on a queue that only that thread drains.
-      context.shared().background().execute(() -> raft.checkpoint(this::checkpointEnded));
-    }
-  }
-
-  /**
-   * The flush runs while entries are applied, so the checkpoint may hold more than JRaft thinks.
-   */
   @Override
-  public void onSnapshotSave(SnapshotWriter writer, Closure done) {
-    schedule.covered();
-    long index = writer.getCurrentMeta().getLastIncludedIndex();
-    RocksTable saved = table;
-    callMachine(
-        _ -> {
-          if (saved.appliedIndex() < index) {
-            saved.commit(index); // The last entries were Raft's own, which the machine never sees.
-            appliedIndex = index;
-          }
-        });
-    Runnable save =
+  public void leaderChanged(String node, long term) {
+    inTurn(() -> tellLeader(node, term));
+  }
+
+  /** Passes on a table that has reached a checkpoint, which can then be made of it. */
+  void prepareCheckpoint(BiConsumer<RocksTable, Checkpoint> then) {
+    inTurn(
         () -> {
-          attempt(
-              () -> {
-                CheckpointFiles.write(saved, writer);
-                CheckpointFiles.holdOlder(writer, olderFiles);
-                retention.checkpointed(index, CheckpointFiles.sizeBytes(writer));
-              });
-          if (latch.isBlown()) {
-            done.run(new Status(RaftError.ECANCELED, "the replica is closing"));
-          } else {
-            context.checkpoints().incrementAndGet();
-            done.run(Status.OK());
+          if (table.appliedIndex() < passedIndex) {
+            table.commit(passedIndex); // The last entries were Raft's, which no machine sees.
+            appliedIndex = passedIndex;
           }
-        };
-    context.shared().background().execute(save);
-  }
-
-  @Override
-  public synchronized boolean onSnapshotLoad(SnapshotReader reader) {
-    schedule.covered();
-    attempt(
-        () -> {
-          long index = CheckpointFiles.sealedIndex(reader);
-          if (index + 1 < firstLogIndex) {
-            // JRaft would throw on a thread of its own, and leave the start waiting for ever.
-            throw DiskException.damaged("entries are missing between the checkpoint and the log");
-          }
-          retention.checkpointed(index, CheckpointFiles.sizeBytes(reader));
-          log.checkpointLoaded(index, reader.load().getLastIncludedTerm());
-          if (appliedIndex < index) {
-            install(reader);
-          }
+          then.accept(table, new Checkpoint(new Position(passedTerm, passedIndex), voters));
         });
-    return !latch.isBlown();
   }
 
-  @Override
-  public void onLeaderStart(long term) {
-    proposals.open(term);
-    leaderChanged(context.shared().node(), term);
+  /** The checkpoint has come from a download, which has just checked it. */
+  void install(Checkpoint checkpoint, Path folder, Runnable then) {
+    inTurn(
+        () -> {
+          if (appliedIndex < checkpoint.index()) {
+            context.runner().dropMachine();
+            replaceTable(folder);
+            startMachine();
+            tellLeader(leader, leaderTerm);
+          }
+          skipTo(checkpoint);
+          then.run();
+        });
   }
 
+  /** The machine must have stopped. */
   @Override
-  public void onLeaderStop(Status status) {
-    proposals.shut();
-    leaderChanged("", term);
-  }
-
-  @Override
-  public void onStartFollowing(LeaderChangeContext change) {
-    leaderChanged(change.getLeaderId().getIp(), change.getTerm());
-  }
-
-  @Override
-  public void onStopFollowing(LeaderChangeContext change) {
-    leaderChanged("", change.getTerm());
-  }
-
-  @Override
-  public void onError(RaftException error) {
-    latch.blow(new IOException(error.getStatus().getErrorMsg(), error));
-  }
-
-  @Override
-  public void onConfigurationCommitted(Configuration voters) {}
-
-  @Override
-  public void onShutdown() {}
-
-  @Override
-  public synchronized void close() {
-    context.runner().stop();
+  public void close() {
     table.close();
   }
 
-  /** JRaft has replaced the last checkpoint with a new one, or has failed to. */
-  private void checkpointEnded(Status status) {
-    try (GradualDeleter deleter = olderFiles) {
-      olderFiles = new GradualDeleter();
-      schedule.ended();
-      if (status.isOk()) {
-        deleter.shred();
-      }
-    }
+  private void inTurn(Work work) {
+    steps.add(new Step(committed.lastIndex(), work));
+    drain.schedule();
   }
 
-  private void install(SnapshotReader reader) throws IOException {
-    // Once the replica runs, a checkpoint comes only from a download, which has just checked it.
-    if (!hasMachine) {
-      CheckpointFiles.verify(context.shared().rocks(), Path.of(reader.getPath()), reader.load());
+  /** Returns whether more is waiting. After a failure, the next start resumes from the table. */
+  private boolean takeATurn() {
+    long begunNanos = engine.nanoTime();
+    try {
+      while (!engine.latch.isBlown() && tryToStep()) {
+        if (engine.nanoTime() - begunNanos > TURN_NANOS) {
+          return true;
+        }
+      }
+    } catch (Throwable thrown) {
+      engine.latch.blow(thrown);
     }
-    close();
-    CheckpointFiles.restore(reader, tableFolder);
+    return false;
+  }
+
+  private boolean tryToStep() throws IOException {
+    // In this order, so that no step is missed that was queued before those entries.
+    long lastIndex = committed.lastIndex();
+    Step step = steps.peek();
+    if (step != null && step.index <= passedIndex) {
+      steps.remove().work.run();
+    } else if (passedIndex < lastIndex) {
+      pass(committed.take(passedIndex + 1));
+      if (passedIndex == lastIndex) {
+        engine.checkpointer.beginIfDue();
+      }
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private void pass(Entry entry) {
+    engine.proposals.applied(entry.index());
+    if (entry.namesVoters()) {
+      voters = entry.voters();
+    } else {
+      engine.checkpointer.schedule.applied(entry.data().size());
+      if (entry.index() > appliedIndex) {
+        context.shared().memory().applying().run(entry.data().size(), () -> apply(entry));
+      }
+    }
+    passedTerm = entry.term();
+    passedIndex = entry.index();
+  }
+
+  private void apply(Entry entry) {
+    callMachine(
+        machine -> {
+          machine.apply(entry.index(), entry.data());
+          appliedIndex = entry.index();
+        });
+  }
+
+  private void skipTo(Checkpoint checkpoint) {
+    voters = checkpoint.voters();
+    passedTerm = checkpoint.end().term();
+    passedIndex = checkpoint.index();
+  }
+
+  private void tellLeader(String node, long term) {
+    if (node.equals(context.shared().node())) {
+      engine.proposals.open(term);
+    } else {
+      engine.proposals.shut(term);
+    }
+    leader = node;
+    leaderTerm = term;
+    callMachine(machine -> machine.leaderChanged(node, term));
+  }
+
+  private void callMachine(Consumer<Machine> action) {
+    context.runner().call(engine.latch, action);
+  }
+
+  private void startMachine() {
+    String node = context.shared().node();
+    var outbox = context.shared().outboxes().apply(Address.replica(node, context.group()));
+    context
+        .runner()
+        .start(
+            engine.latch,
+            loop ->
+                context
+                    .machines()
+                    .create(
+                        new Machine.Parts(
+                            context.group(), node, table, engine.proposals, loop, outbox)));
+  }
+
+  private void replaceTable(Path checkpoint) throws IOException {
+    table.close();
+    CheckpointFiles.restore(checkpoint, tableFolder);
     openTable();
     context.checkpointsInstalled().incrementAndGet();
-    if (hasMachine) {
-      startMachine();
-      leaderChanged(leader, term);
-    }
   }
 
   private void openTable() {
     table = RocksTable.open(context.shared().rocks(), tableFolder);
     appliedIndex = table.appliedIndex();
-  }
-
-  private void leaderChanged(String leader, long term) {
-    this.leader = leader;
-    this.term = term;
-    callMachine(machine -> machine.leaderChanged(leader, term));
-  }
-
-  /** The fuse blows while the lock is still held, so that nothing runs on a half-applied entry. */
-  private void callMachine(Consumer<Machine> action) {
-    context.runner().call(latch, machine -> attempt(() -> action.accept(machine)));
-  }
-
-  private interface Work {
-    void run() throws IOException;
-  }
-
-  private void attempt(Work work) {
-    try {
-      if (!latch.isBlown()) {
-        work.run();
-      }
-    } catch (Throwable thrown) {
-      latch.blow(thrown);
-    }
   }
 }

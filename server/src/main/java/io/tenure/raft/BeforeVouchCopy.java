@@ -1,19 +1,16 @@
 package io.tenure.raft;
 
-import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
-import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import io.tenure.kv.DiskException;
 import io.tenure.kv.Folders;
+import io.tenure.raft.core.Calls.Checked;
+import io.tenure.raft.core.Entry;
 import io.tenure.raft.core.Position;
 import io.tenure.raft.election.RestartGate;
+import io.tenure.wire.RaftMessage.Call;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,44 +37,43 @@ final class BeforeVouchCopy {
     this.engine = engine;
   }
 
-  /** Makes the copy if it is needed. If this returns false, the request must be refused for now. */
-  boolean isReadyFor(AppendEntriesRequest request) {
-    return isReadyFor(request.getTerm(), _ -> replacesEntries(request));
-  }
-
-  /** Likewise. Of two logs that end in the same term, one is the start of the other. */
-  boolean isReadyFor(InstallSnapshotRequest offer) {
-    return isReadyFor(
-        offer.getTerm(), last -> last.term() != offer.getMeta().getLastIncludedTerm());
-  }
-
-  private boolean isReadyFor(long leaderTerm, Predicate<Position> mayLoseEntries) {
+  /** Begins the copy if it is needed. If this returns false, the call must be put off. */
+  boolean isReadyFor(Checked fromLeader) {
+    long leaderTerm = fromLeader.call().getTerm();
     if (leaderTerm <= settledTerm
         || leaderTerm < engine.term()
         || engine.transfers.isInstalling()) {
       return true;
     }
-    Position last = engine.raft.standing(engine.term(), List.of()).log();
-    if (last.index() > 0 && RestartGate.wasVouchedForBetween(last.term(), leaderTerm)) {
-      if (!mayLoseEntries.test(last)) {
-        return true;
-      } else if (!engine.betweenCheckpoints(() -> copy(last))) {
-        return false;
-      }
+    Position last = engine.raft.log().end();
+    if (last.index() == 0 || !RestartGate.wasVouchedForBetween(last.term(), leaderTerm)) {
+      settledTerm = leaderTerm;
+      return true;
     }
-    settledTerm = leaderTerm;
-    return true;
-  }
-
-  private boolean replacesEntries(AppendEntriesRequest request) {
-    long index = request.getPrevLogIndex();
-    for (EntryMeta entry : request.getEntriesList()) {
-      long ownTerm = engine.raft.termAt(++index);
-      if (ownTerm > 0 && ownTerm != entry.getTerm()) {
-        return true;
-      }
+    if (!mayReplaceEntries(fromLeader, last)) {
+      return true;
+    }
+    if (engine.raft.syncedIndex() == last.index()) {
+      engine.aside(
+          () -> {
+            if (engine.checkpointer.tryBetweenCheckpoints(() -> copy(last))) {
+              settledTerm = leaderTerm;
+            }
+          });
     }
     return false;
+  }
+
+  /** Of two logs that end in the same term, one is the start of the other. */
+  private boolean mayReplaceEntries(Checked fromLeader, Position last) {
+    return fromLeader.call().getKind() == Call.Kind.INSTALL_CHECKPOINT
+        ? last.term() != fromLeader.previous().term()
+        : fromLeader.entries().stream().anyMatch(this::conflicts);
+  }
+
+  private boolean conflicts(Entry entry) {
+    long ownTerm = engine.termAt(entry.index());
+    return ownTerm > 0 && ownTerm != entry.term();
   }
 
   private void copy(Position last) {
@@ -106,14 +102,19 @@ final class BeforeVouchCopy {
         copy);
   }
 
-  /** Links would not do, since a log's files are cut short in place. */
+  /** Links would not do, since a log's files are changed in place. */
   private static void copyLog(Path from, Path to) throws IOException {
     Folders.create(to);
     for (Path file : Folders.list(from).reversed()) {
+      Path copy = to.resolve(file.getFileName());
       try {
-        Folders.sync(Files.copy(file, to.resolve(file.getFileName())));
+        Folders.sync(Files.copy(file, copy));
       } catch (NoSuchFileException _) {
-        // The checkpoint covers this file and the older ones, which are being deleted.
+        // The check below finds it gone.
+      }
+      if (Files.notExists(file)) {
+        // The checkpoint covers this file and the older ones. It may be overwritten by now.
+        Files.deleteIfExists(copy);
         break;
       }
     }
@@ -121,16 +122,14 @@ final class BeforeVouchCopy {
   }
 
   private void linkCheckpoint(Path checkpoints) throws IOException {
-    try (SnapshotReader reader = engine.raft.openCheckpoint()) {
-      if (reader != null) {
-        Path from = Path.of(reader.getPath());
-        Path to = checkpoints.resolve(from.getFileName());
-        Folders.create(to);
-        for (Path file : Folders.list(from)) {
-          Files.createLink(to.resolve(file.getFileName()), file);
-        }
-        Folders.sync(to);
-      }
-    }
+    engine.checkpointer.folder.readNewest(
+        (from, _) -> {
+          Path to = checkpoints.resolve(from.getFileName());
+          Folders.create(to);
+          for (Path file : Folders.list(from)) {
+            Files.createLink(to.resolve(file.getFileName()), file);
+          }
+          Folders.sync(to);
+        });
   }
 }

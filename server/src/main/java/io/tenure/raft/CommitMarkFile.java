@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 
 /**
@@ -71,14 +72,15 @@ final class CommitMarkFile {
     return Mark.NONE;
   }
 
-  /** If the mark is saved, the same thread then runs the other work. */
-  void saveIfDue(Mark mark, long nowNanos, Runnable alongWithIt) {
+  /** If the mark is saved, the same thread then runs the work that this thread supplies. */
+  void saveIfDue(Mark mark, long nowNanos, Supplier<Runnable> alongWithIt) {
     if (mark.index() > savedIndex
         && nowNanos - savedNanos >= SAVE_EVERY_NANOS
         && !isSaving.getAndSet(true)) {
       savedIndex = mark.index();
       savedNanos = nowNanos;
-      background.execute(() -> save(mark, alongWithIt));
+      Runnable work = alongWithIt.get();
+      background.execute(() -> save(mark, work));
     }
   }
 

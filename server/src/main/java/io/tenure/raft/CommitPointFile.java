@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.ByteString;
-import io.tenure.raft.jraft.RaftCalls;
+import io.tenure.raft.core.Checksums;
 import io.tenure.raft.snapshot.CommitPoint;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,7 +22,7 @@ record CommitPointFile(Path replicaFolder) {
   void save(CommitPoint point) {
     byte[] body = point.toBytes();
     ByteBuffer fields = ByteBuffer.allocate(HEADER_BYTES + body.length);
-    fields.putInt(body.length).putInt(RaftCalls.checksum(ByteString.copyFrom(body))).put(body);
+    fields.putInt(body.length).putInt(Checksums.of(ByteString.copyFrom(body))).put(body);
     try {
       // In place, since some file systems flush a file that is truncated or renamed.
       Files.write(file(), fields.array(), CREATE, WRITE);
@@ -39,7 +39,7 @@ record CommitPointFile(Path replicaFolder) {
         length > Long.BYTES
             && length <= fields.limit() - HEADER_BYTES
             && fields.getInt()
-                == RaftCalls.checksum(ByteString.copyFrom(fields.slice(HEADER_BYTES, length)));
+                == Checksums.of(ByteString.copyFrom(fields.slice(HEADER_BYTES, length)));
     return isSound
         ? Optional.of(CommitPoint.parse(fields.slice(HEADER_BYTES, length)))
         : Optional.empty();

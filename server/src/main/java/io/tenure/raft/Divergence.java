@@ -22,15 +22,15 @@ final class Divergence extends RuntimeException {
             + " start the node again.");
   }
 
-  /** Marks the replica's folder, and returns what to throw. */
-  static Divergence recordIn(Path folder) {
+  /** Marks the replica's folder, and throws. */
+  static void recordAndThrow(Path folder) {
     try {
       Files.write(markerIn(folder), new byte[0]);
       Folders.sync(folder);
     } catch (IOException e) {
       throw DiskException.of(e);
     }
-    return new Divergence(folder);
+    throw new Divergence(folder);
   }
 
   static boolean isRecordedIn(Path folder) {

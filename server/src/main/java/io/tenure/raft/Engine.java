@@ -1,161 +1,153 @@
 package io.tenure.raft;
 
-import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
-import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
-import com.alipay.sofa.jraft.option.NodeOptions;
-import com.alipay.sofa.jraft.option.RaftOptions;
-import com.alipay.sofa.jraft.storage.LogStorage;
-import com.alipay.sofa.jraft.storage.RaftMetaStorage;
-import com.alipay.sofa.jraft.storage.SnapshotStorage;
-import io.tenure.kv.Folders;
+import io.tenure.kv.DiskException;
 import io.tenure.loop.Stopwatch;
-import io.tenure.raft.jraft.RaftCalls;
-import io.tenure.raft.jraft.RaftNode;
-import io.tenure.raft.jraft.Tuning;
-import io.tenure.raft.log.GroupCommit;
-import io.tenure.raft.log.LogMatching;
-import io.tenure.raft.log.LogRecords;
-import io.tenure.raft.log.PrecedingTerms;
-import io.tenure.raft.log.RaftLog;
-import io.tenure.raft.log.Slack;
-import io.tenure.raft.log.VoteFile;
-import io.tenure.raft.snapshot.CheckpointFiles;
-import io.tenure.raft.snapshot.CheckpointSchedule;
-import io.tenure.raft.snapshot.CheckpointStorage;
+import io.tenure.raft.core.Checkpoint;
+import io.tenure.raft.core.Outline;
+import io.tenure.raft.core.Raft;
+import io.tenure.raft.core.Voters;
+import io.tenure.raft.election.RestartGate.Standing;
+import io.tenure.raft.log.EntryLog;
+import io.tenure.raft.log.QueuedLog;
 import io.tenure.raft.snapshot.CheckpointTransfers;
-import io.tenure.raft.snapshot.LogRetention;
+import io.tenure.raft.snapshot.CommitPoint;
 import io.tenure.raft.snapshot.SpareSpace;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.function.Supplier;
+import java.util.Map;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A replica's open files with JRaft running on them, from one start until it fails or closes. */
+/** A replica's open files with Raft running on them, from one start until it fails or closes. */
 public final class Engine implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
-  private static final int STOP_SECONDS = 10;
   private static final long MOST_SEGMENT_BYTES = 16 << 20;
-  private static final Duration SLOW_SYNC = Duration.ofMillis(2);
 
   public final ReplicaContext context;
   public final FailureLatch latch;
-  public final RaftCalls calls;
-  public final RaftNode raft;
+  public final Checkpointer checkpointer;
   final long electionNanos;
-  final LogMatching matching;
-  final GroupCommit syncs;
-  public final LogRetention retention;
+  final PeerClocks peerClocks = new PeerClocks();
+  final PeerLinks links;
+  final Proposals proposals;
+  final Intake intake;
   final CheckpointTransfers transfers;
-  private final CheckpointSchedule schedule;
+  private final Pump pump;
   private final SpareSpace spareSpace;
-  final Slack slack = new Slack();
-  FormerLog formerLog;
-  private VoteFile vote;
-  private RaftLog log;
-  private Applier applier;
+  private Map<ReplicaId, Long> savedByPeers = Map.of();
 
-  Engine(ReplicaContext context, FailureLatch latch, long electionNanos, long firstCallId) {
-    this.electionNanos = electionNanos;
+  // These are null until it has started.
+  Raft raft;
+  DiskWork disk;
+  Applier applier;
+  FormerLog formerLog;
+  private EntryLog log;
+
+  Engine(ReplicaContext context, FailureLatch latch, long electionNanos) {
     this.context = context;
     this.latch = latch;
-    this.raft = new RaftNode(context.self(), context.group(), this::term);
-    this.matching = new LogMatching(raft::termAt);
-    this.calls = new RaftCalls(context, latch, slack, matching, raft, firstCallId);
-    this.syncs =
-        new GroupCommit(
-            latch,
-            context.shared().background(),
-            () -> raft.leads() ? slack.syncIntervalNanos() : 0,
-            raft::isFollower,
-            SLOW_SYNC);
-    long checkpointBytes = context.shared().settings().checkpointBytes();
-    this.retention = new LogRetention(checkpointBytes);
-    this.schedule = new CheckpointSchedule(checkpointBytes, retention);
+    this.electionNanos = electionNanos;
+    this.pump = new Pump(this);
+    this.links = new PeerLinks(context, latch, pump::flushSoon);
+    this.checkpointer = new Checkpointer(this);
     this.transfers = new CheckpointTransfers(this);
-    this.spareSpace =
-        new SpareSpace(context.folder(), context.loop()::nanoTime, this::tryToCheckpointEarly);
+    this.spareSpace = new SpareSpace(context.folder(), this::nanoTime, this::tryToCheckpointEarly);
+    LogMemory memory = context.shared().memory();
+    this.proposals = new Proposals(pump::flushSoon, this::nanoTime, peerClocks, memory.proposed());
+    this.intake = new Intake(this, memory.received());
   }
 
-  /** Close the engine even if this throws. */
-  void start(List<ReplicaId> members) throws IOException, InterruptedException {
-    Path checkpoints = checkpoints();
-    Folders.create(checkpoints);
-    // The last process may have died between renaming a checkpoint and syncing this folder.
-    Folders.sync(checkpoints);
-    CheckpointFiles.checkLengths(checkpoints);
-    vote = new VoteFile(context.folder().resolve("meta"), latch);
+  /** It waits for the disk. Close the engine even if this throws. */
+  void start(List<ReplicaId> members, long firstCallId) throws IOException {
+    checkpointer.schedule.stagger(context.group(), members.indexOf(context.self()));
+    Checkpoint checkpoint = checkpointer.open();
+    var votes = new VoteFile(context.folder().resolve("meta"));
+    var saved = new Raft.Saved(votes.load(), checkpoint, new Outline());
     formerLog = new FormerLog(context);
+    openLog(saved.log());
+    if (log.firstIndexAtOpen() > checkpoint.index() + 1) {
+      throw DiskException.damaged("entries are missing between the checkpoint and the log");
+    }
+    applier = new Applier(this, log);
+    disk = new DiskWork(this, votes, log);
+    var identity = new Raft.Identity(context.self(), members, electionNanos, firstCallId);
+    raft = new Raft(identity, saved, disk, links, applier, nanoTime());
+    applier.start(checkpoint, checkpointer.folder.of(checkpoint));
+  }
+
+  private void openLog(Outline outline) {
+    long checkpointBytes = context.shared().settings().checkpointBytes();
     log =
-        new RaftLog(
-            context.folder().resolve("log"),
-            new PrecedingTerms(context.folder().resolve("meta")),
-            Math.clamp(context.shared().settings().checkpointBytes() / 4, 1, MOST_SEGMENT_BYTES),
+        QueuedLog.open(
+            context.folder(),
+            Math.clamp(checkpointBytes / 4, 1, MOST_SEGMENT_BYTES),
             CommitMarkFile.indexIn(context.folder()),
+            context.shared().migration()::keepsOldForm,
             latch,
             context.shared().background(),
-            syncs);
-    schedule.stagger(context.group(), members.indexOf(context.self()));
-    applier = new Applier(context, latch, raft, schedule, retention, log, calls.peerClocks);
-
-    Tuning tuning = new Tuning(calls, electionNanos);
-    tuning.setFsm(applier);
-    tuning.setSnapshotUri(checkpoints.toString());
-    tuning.setServiceFactory(new Storage());
-    raft.start(tuning, members, context.shared().memory().received());
-    long lastLogTerm = raft.standing(term(), members).log().term();
-    if (term() < lastLogTerm) {
-      raft.stepDown(lastLogTerm, "the file with its term was lost");
-    }
-    applier.startMachine();
+            outline::add);
   }
 
-  public Path checkpoints() {
-    return context.folder().resolve("checkpoints");
+  /** For the raft loop: does the work unless the replica has failed, and lets Raft act on it. */
+  void run(Runnable work) {
+    latch.guard(work);
+    pump.flushSoon();
   }
 
-  /** Does the work while no checkpoint can be made. Returns false instead if one is under way. */
-  boolean betweenCheckpoints(Runnable work) {
-    if (!schedule.tryToSuspend()) {
-      return false;
-    }
-    try {
-      work.run();
-      return true;
-    } finally {
-      schedule.ended();
-    }
+  /** The same for any thread. */
+  void execute(Runnable work) {
+    context.loop().execute(() -> run(work));
+  }
+
+  /** The same for work that waits for the disk. See {@link ReplicaLoop#aside}. */
+  void aside(Runnable work) {
+    context.loop().aside(() -> run(work));
+  }
+
+  long nanoTime() {
+    return context.loop().nanoTime();
   }
 
   void tick(long nowNanos) {
-    calls.expire(nowNanos);
-    calls.replaceStalledReplicators(nowNanos);
-    raft.freeMemoryIfShort();
+    links.tick();
+    intake.makeRoomInMemoryFor(0);
     transfers.tick();
     if (log.isStuck()) {
       context.shared().writeCheck().doubt();
     }
     context.shared().writeCheck().tick(nowNanos, context.shared().background());
     context.shared().rocks().noteProgressOfReads();
-    retention.observe(slack.takeNewlySaved(), raft.lastApplied(), nowNanos);
+    checkpointer.retention.observe(newlySaved(), lastApplied(), nowNanos);
     spareSpace.tick(applier.table());
-    applier.checkpointIfDue();
+    checkpointer.beginIfDue();
+  }
+
+  /** The last entry that each peer has saved, for those that saved any since the last call. */
+  private Map<String, Long> newlySaved() {
+    Map<ReplicaId, Long> before = savedByPeers;
+    Map<String, Long> news = new HashMap<>();
+    savedByPeers = raft.savedByPeers();
+    savedByPeers.forEach(
+        (peer, index) -> {
+          if (index > 0 && !index.equals(before.get(peer))) {
+            news.put(peer.node(), index);
+          }
+        });
+    return news;
   }
 
   /** Any thread may call this. The log goes in whole files, so its present one is ended too. */
   boolean tryToCheckpointEarly() {
     log.endFileSoon();
-    return schedule.tryToBringForward(() -> raft.lastApplied() > raft.checkpointIndex());
+    return checkpointer.tryToBringForward();
   }
 
-  void noteCommitPoint(long index) {
-    raft.commitPointAt(index).ifPresent(new CommitPointFile(context.folder())::save);
+  /** Empty if the log does not hold that entry, which must be committed. */
+  Optional<CommitPoint> commitPointAt(long index) {
+    return raft.log().votersAt(index).flatMap(it -> CommitPoint.of(index, termAt(index), it));
   }
 
   /**
@@ -166,19 +158,33 @@ public final class Engine implements AutoCloseable {
     context.runner().stop();
     try {
       applier.table().flushWithBuffers();
-      noteCommitPoint(appliedIndex());
+      commitPointAt(appliedIndex()).ifPresent(new CommitPointFile(context.folder())::save);
     } catch (RuntimeException e) {
       LOG.warn("Group {}: could not save its table: {}", context.group(), e.toString());
     }
   }
 
-  /** See {@link VoteFile#savingOnce}. */
-  <T> T savingVoteOnce(Supplier<T> work) {
-    return vote.savingOnce(work);
+  long term() {
+    return raft.term();
   }
 
-  long term() {
-    return vote.getTerm();
+  /** 0 if the log does not show it. */
+  long termAt(long index) {
+    return raft.log().termAt(index);
+  }
+
+  /** The members count as its voters until the log names any. */
+  Standing standing(List<ReplicaId> members) {
+    Voters voters = raft.log().newestVoters().voters();
+    List<ReplicaId> current = voters.current().isEmpty() ? members : voters.current();
+    return new Standing(term(), raft.log().end(), current, voters.old());
+  }
+
+  /** Empty while the voters are changing. */
+  List<ReplicaId> settledVoters() {
+    Outline.Named newest = raft.log().newestVoters();
+    boolean isSettled = !newest.voters().areChanging() && newest.sinceIndex() <= lastApplied();
+    return isSettled ? newest.voters().current() : List.of();
   }
 
   /** As the machine has been told. */
@@ -188,21 +194,25 @@ public final class Engine implements AutoCloseable {
 
   /** A leader serves once it has applied all of the log that it was elected with. */
   boolean servesIn(long term) {
-    return applier.proposals.isOpenIn(term);
+    return proposals.isOpenIn(term);
   }
 
-  /** It moves with every entry, where JRaft's moves only at the end of a batch. */
+  /** The table's. After a start, it may be ahead of {@link #lastApplied}, and even of the log. */
   public long appliedIndex() {
     return applier.appliedIndex();
   }
 
-  /** See {@link RaftLog#requireSaved}. */
-  void requireSavedLog() {
-    log.requireSaved();
+  /** How far it has gone through its log. Raft's own entries count too. */
+  public long lastApplied() {
+    return applier.passedIndex();
   }
 
-  void entriesArrive() {
-    applier.proposals.entriesArrive();
+  /**
+   * Call this before the replica acknowledges any entry. One that cannot write its log again, as on
+   * a full disk that copies on write, may still tell its peers what it has.
+   */
+  void requireSavedLog() {
+    log.requireSaved();
   }
 
   boolean isStuck() {
@@ -211,15 +221,20 @@ public final class Engine implements AutoCloseable {
         || context.shared().rocks().hasReadStalledFor(Duration.ofNanos(Stopwatch.STUCK_NANOS));
   }
 
+  /** It waits for the disk and for the machine. */
   @Override
   public void close() {
     latch.pull();
+    if (raft != null) {
+      raft.close(nanoTime());
+    }
+    links.close();
     context.runner().stop();
-    stopRaft();
-    calls.close();
     transfers.close();
+    checkpointer.close();
+    proposals.close();
+    intake.close();
     if (applier != null) {
-      applier.proposals.share.close();
       applier.close();
     }
     if (formerLog != null) {
@@ -227,49 +242,6 @@ public final class Engine implements AutoCloseable {
     }
     if (log != null) {
       log.close();
-    }
-  }
-
-  /** With the fuse out, a JRaft that will not stop can do no harm, so it is not waited for long. */
-  private void stopRaft() {
-    Future<?> stopped =
-        context
-            .shared()
-            .background()
-            .submit(
-                () -> {
-                  raft.shutDown();
-                  raft.awaitShutDown();
-                  return null;
-                });
-    try {
-      stopped.get(STOP_SECONDS, TimeUnit.SECONDS);
-    } catch (ExecutionException | TimeoutException e) {
-      LOG.warn("Group {}: JRaft did not stop cleanly", context.group(), e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-  }
-
-  private final class Storage extends DefaultJRaftServiceFactory {
-    @Override
-    public LogStorage createLogStorage(String uri, RaftOptions options) {
-      return log;
-    }
-
-    @Override
-    public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions options) {
-      return vote;
-    }
-
-    @Override
-    public SnapshotStorage createSnapshotStorage(NodeOptions options) {
-      return new CheckpointStorage(checkpoints(), options.getRaftOptions());
-    }
-
-    @Override
-    public LogEntryCodecFactory createLogEntryCodecFactory() {
-      return LogRecords.CODEC;
     }
   }
 }

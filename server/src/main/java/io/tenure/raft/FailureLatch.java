@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 
 /**
  * Blows at a replica's first failure, or as it closes. From that moment it applies nothing and
- * tells its peers nothing, however long JRaft takes to stop. Any thread may use it.
+ * tells its peers nothing, however long it takes to stop. Any thread may use it.
  */
 public final class FailureLatch {
   private final AtomicBoolean blown = new AtomicBoolean();
@@ -20,6 +20,17 @@ public final class FailureLatch {
     Fatal.ifOutOfHeap(cause);
     if (!blown.getAndSet(true)) {
       onFailure.accept(cause);
+    }
+  }
+
+  /** Does the work unless it has blown, and blows if the work fails. */
+  void guard(Runnable work) {
+    try {
+      if (!isBlown()) {
+        work.run();
+      }
+    } catch (RuntimeException e) {
+      blow(e);
     }
   }
 

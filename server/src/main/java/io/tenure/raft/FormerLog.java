@@ -177,7 +177,7 @@ final class FormerLog implements AutoCloseable {
     Path files = folder.resolve("log");
     for (Stretch stretch : LogSurvey.of(files).stretches()) {
       if (stretch.lastIndex() >= stretch.firstIndex()) {
-        stretches.add(SetAsideLog.open(files, stretch, new PrecedingTerms(folder.resolve("meta"))));
+        stretches.add(SetAsideLog.open(stretch, new PrecedingTerms(folder.resolve("meta"))));
       }
     }
   }

@@ -7,6 +7,7 @@ import io.tenure.loop.Drain;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /**
  * Takes messages from a network thread to a loop, many to a task, and drops them while too much is
@@ -22,6 +23,7 @@ final class Inbox implements AutoCloseable {
   private record Letter(Runnable delivery, long bytes) {}
 
   private final Drain drain;
+  private final BooleanSupplier mustPause;
   private final Limiter limiter;
   private final Queue<Letter> letters = new ConcurrentLinkedQueue<>();
   private volatile boolean isClosed;
@@ -32,6 +34,14 @@ final class Inbox implements AutoCloseable {
   }
 
   Inbox(Executor loop, ByteBudget budget) {
+    this(loop, budget, () -> false);
+  }
+
+  /**
+   * @param mustPause says that the loop has work that must come before the next message
+   */
+  Inbox(Executor loop, ByteBudget budget, BooleanSupplier mustPause) {
+    this.mustPause = mustPause;
     this.drain = new Drain(loop, this::deliverSome);
     this.limiter = budget.newLimiter();
   }
@@ -62,7 +72,9 @@ final class Inbox implements AutoCloseable {
 
   private boolean deliverSome() {
     Letter letter;
-    for (int i = 0; i < LETTERS_PER_TASK && (letter = letters.poll()) != null; i++) {
+    for (int i = 0;
+        i < LETTERS_PER_TASK && !mustPause.getAsBoolean() && (letter = letters.poll()) != null;
+        i++) {
       limiter.release(letter.bytes());
       letter.delivery().run();
     }

@@ -67,16 +67,13 @@ final class LeaderDuties {
   /** A leader with an old map could undo a move, or add a newcomer that has been retired. */
   private boolean isMapOutdated;
 
-  /** What the voters are being changed to. Null if they are not. */
-  private volatile List<ReplicaId> changingTo;
-
   LeaderDuties(Engine engine, OrderlyStop orderlyStop, long nowNanos) {
     this.engine = engine;
     this.self = engine.context.self();
     this.term = engine.term();
     this.electedNanos = nowNanos;
-    this.electedAtIndex = engine.raft.standing(term, List.of()).log().index();
-    this.peers = new PeerAnswers(self, term, engine.raft.lastApplied(), nowNanos);
+    this.electedAtIndex = engine.raft.log().end().index();
+    this.peers = new PeerAnswers(self, term, engine.lastApplied(), nowNanos);
     this.checkQuorum = new CheckQuorum(self.node(), engine.electionNanos, nowNanos);
     this.silence = new SilentVoters(nowNanos);
     this.shrinkAfterNanos = engine.context.shared().settings().shrinkAfter().toNanos();
@@ -119,27 +116,28 @@ final class LeaderDuties {
    */
   Set<String> tick(Placement placement, long heardRevision, long nowNanos) {
     isMapOutdated = heardRevision > placement.revision();
-    Standing own = engine.raft.standing(term, placement.wantedVoters());
+    Standing own = engine.standing(placement.wantedVoters());
     checkQuorum.tick(nowNanos);
-    peers.tick(engine.raft.lastApplied(), nowNanos);
+    peers.tick(engine.lastApplied(), nowNanos);
     silence.tick(peersAmong(own.voters()), nowNanos);
     if (own.voters().stream().noneMatch(it -> orderlyStop.isStopping(it, nowNanos))) {
       beforeStopNanos = nowNanos;
     }
-    // Read before the voters, or a change that ended in between would be missing from both.
-    List<ReplicaId> aim = changingTo;
-    List<ReplicaId> voters = engine.raft.settledVoters();
+    List<ReplicaId> aim = engine.raft.changingTo().orElse(null);
+    List<ReplicaId> voters = engine.settledVoters();
     if (checkQuorum.hasLost(nodesOf(own.voters()), nowNanos)
         || checkQuorum.hasLost(nodesOf(own.oldVoters()), nowNanos)) {
       resign(own);
       return Set.of();
     }
-    Optional<String> reason = reasonToStepDown(placement, aim, voters);
-    if (reason.isPresent()) {
-      stepDown(reason.get());
+    if (engine.raft.isPartialVoter() && peers.hasPassedLogOn()) {
+      stepDown("it was elected only to pass on its log");
       return Set.of();
     }
-    learners.update(placement, aim != null ? List.of() : voters);
+    if (aim != null && isAddingInVain(aim, placement, voters)) {
+      engine.raft.callOffChange(nowNanos);
+    }
+    learners.update(placement, aim != null ? List.of() : voters, nowNanos);
     boolean asMapped = Set.copyOf(voters).equals(Set.copyOf(placement.wantedVoters()));
     boolean areAllWanted = !voters.isEmpty() && placement.wantedVoters().containsAll(voters);
     if (areAllWanted && aim == null && peers.isKnownToMajority(placement.revision(), voters)) {
@@ -183,17 +181,6 @@ final class LeaderDuties {
     }
   }
 
-  private Optional<String> reasonToStepDown(
-      Placement placement, List<ReplicaId> aim, List<ReplicaId> voters) {
-    if (engine.raft.isPartialVoter() && peers.hasPassedLogOn()) {
-      return Optional.of("it was elected only to pass on its log");
-    } else if (aim != null && isAddingInVain(aim, placement, voters)) {
-      // JRaft would wait for as long as the newcomer answers, and has no other way to give up.
-      return Optional.of("a move was called off");
-    }
-    return Optional.empty();
-  }
-
   /** Whether a newcomer that the map no longer wants is still catching up. */
   private static boolean isAddingInVain(
       List<ReplicaId> aim, Placement placement, List<ReplicaId> voters) {
@@ -220,7 +207,9 @@ final class LeaderDuties {
     List<ReplicaId> voters =
         own.voters().stream().sorted(comparingInt(it -> placement.rank(it.node()))).toList();
     Optional<ReplicaId> heir = peers.firstToHaveApplied(electedAtIndex, voters, nowNanos);
-    if (heir.isPresent() && nowNanos - idleUntilNanos >= 0 && engine.raft.urgeToStand(heir.get())) {
+    if (heir.isPresent()
+        && nowNanos - idleUntilNanos >= 0
+        && engine.raft.urgeToStand(heir.get(), nowNanos)) {
       idleUntilNanos = nowNanos + RETRY_NANOS;
       LOG.info(
           "Group {}: {} hands over to {}, because it is still applying its log",
@@ -285,9 +274,9 @@ final class LeaderDuties {
 
   private void changeVoters(List<ReplicaId> from, List<ReplicaId> to, long nowNanos) {
     LOG.info("Group {}: changing voters {} to {}", engine.context.group(), from, to);
-    changingTo = to;
+
     idleUntilNanos = nowNanos + RETRY_NANOS;
-    engine.raft.changeVoters(to, _ -> changingTo = null);
+    engine.raft.changeVoters(to, nowNanos);
   }
 
   private List<ReplicaId> peersAmong(List<ReplicaId> replicas) {
@@ -304,7 +293,7 @@ final class LeaderDuties {
   }
 
   private boolean handOver(ReplicaId heir, String why, long nowNanos) {
-    boolean begun = engine.raft.handOverTo(heir);
+    boolean begun = engine.raft.handOverTo(heir, nowNanos);
     peers.distrustFitness(heir);
     if (begun) {
       idleUntilNanos = nowNanos + RETRY_HAND_OVER_NANOS;
@@ -316,7 +305,7 @@ final class LeaderDuties {
 
   private void stepDown(String why) {
     LOG.warn("Group {}: {} steps down, because {}", engine.context.group(), self, why);
-    engine.raft.stepDown(term, why);
+    engine.raft.stepDown(term);
   }
 
   private static List<String> nodesOf(List<ReplicaId> replicas) {

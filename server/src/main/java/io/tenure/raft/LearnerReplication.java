@@ -1,10 +1,9 @@
 package io.tenure.raft;
 
-import static java.util.stream.Collectors.toSet;
-
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Whom a leader sends its log to besides the voters, for one term. To itself, a learner is a
@@ -13,29 +12,24 @@ import java.util.Set;
  */
 final class LearnerReplication {
   private final Engine engine;
-  private final Set<ReplicaId> taught = new HashSet<>();
+  private final Set<ReplicaId> taught = new TreeSet<>();
 
   LearnerReplication(Engine engine) {
     this.engine = engine;
   }
 
   /**
-   * Call this before changing the voters. JRaft would keep a learner's stream for the voter that it
-   * becomes, and go on ignoring its answers.
-   *
    * @param voters empty while they are changing, when no learner can be told from a voter
    */
-  void update(Placement placement, List<ReplicaId> voters) {
+  void update(Placement placement, List<ReplicaId> voters, long nowNanos) {
     Set<ReplicaId> wanted = new HashSet<>();
     placement.learners().forEach(node -> wanted.add(placement.replicaOn(node)));
     placement.wantedVoters().forEach(wanted::remove);
     voters.forEach(wanted::remove);
-    taught.stream().filter(peer -> !wanted.contains(peer)).forEach(engine.raft::stopTeaching);
     taught.retainAll(wanted);
     if (!voters.isEmpty()) {
       taught.addAll(wanted);
     }
-    engine.slack.setLearners(taught.stream().map(ReplicaId::node).collect(toSet()));
-    taught.forEach(engine.raft::startTeaching);
+    engine.raft.setLearners(List.copyOf(taught), nowNanos);
   }
 }

@@ -1,5 +1,6 @@
 package io.tenure.raft;
 
+import io.tenure.raft.core.Entry;
 import io.tenure.raft.core.Position;
 import io.tenure.raft.log.SetAsideLog;
 import io.tenure.wire.RaftMessage.FormerEntries;
@@ -33,7 +34,7 @@ final class LentEntries {
         own.compareTo(Position.of(lent.getLogEnd())) < 0
             && previous.index() >= Math.min(committedIndex, own.index())
             && previous.term() > 0
-            && engine.raft.termAt(previous.index()) == previous.term();
+            && engine.termAt(previous.index()) == previous.term();
     if (!meets || (append(engine, lent) && logOf(engine).equals(own))) {
       return Optional.of(
           FormerEntriesDeclined.newBuilder()
@@ -48,17 +49,21 @@ final class LentEntries {
   private static boolean append(Engine engine, FormerEntries lent) {
     engine.requireSavedLog();
     if (engine.term() < lent.getLogEnd().getTerm()) {
-      engine.raft.stepDown(lent.getLogEnd().getTerm(), "a peer has set a log of this term aside");
+      engine.raft.stepDown(lent.getLogEnd().getTerm());
     }
     try {
-      return engine.raft.appendWithoutLeader(
-          SetAsideLog.entriesIn(lent.getRecords(), lent.getPrevious().getIndex()));
+      List<Entry> entries = SetAsideLog.entriesIn(lent.getRecords(), lent.getPrevious().getIndex());
+      boolean mayAppend = !entries.isEmpty() && engine.intake.makeRoomInMemoryFor(0);
+      if (mayAppend) {
+        engine.raft.appendWithoutLeader(entries);
+      }
+      return mayAppend;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   private static Position logOf(Engine engine) {
-    return engine.raft.standing(engine.term(), List.of()).log();
+    return engine.raft.log().end();
   }
 }

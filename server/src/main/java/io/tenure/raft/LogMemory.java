@@ -1,7 +1,5 @@
 package io.tenure.raft;
 
-import io.tenure.raft.jraft.SendBudget;
-
 /**
  * How much of the heap the log entries of all of a node's groups may take.
  *

@@ -10,56 +10,71 @@ import io.tenure.loop.Stopwatch;
 import io.tenure.loop.ThreadLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Receiver;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * Runs a group's machines, one after another, and one call at a time. Messages and timers run on
- * the machine loop. Entries are applied on JRaft's thread under the same lock, which saves a hop
- * and lets a slow machine slow the log down.
+ * Runs a group's machines, one after another, on the group's own loop. Their entries, messages and
+ * timers all run there, so they need no lock.
  */
 final class MachineRunner implements Receiver, AutoCloseable {
   private final ThreadLoop loop;
   private final Inbox inbox;
   private final Stopwatch working = new Stopwatch();
 
-  /** Fair, so that a long replay cannot shut the loop out. */
-  private final Lock lock = new ReentrantLock(true);
-
   private volatile Life life;
 
   MachineRunner(String name, ByteBudget inboxBudget) {
     loop = new ThreadLoop(name);
-    inbox =
-        new Inbox(deliveries -> loop.execute(() -> inOneTurnAtTheLock(deliveries)), inboxBudget);
+    inbox = new Inbox(loop, inboxBudget);
   }
 
-  /** Replaces the machine. Its table's failures blow this fuse. */
+  /** Any thread may call this. */
+  void execute(Runnable task) {
+    loop.execute(task);
+  }
+
+  /** For the loop. Its table's failures blow this fuse. */
   void start(FailureLatch latch, Function<Loop, Machine> maker) {
-    exclusively(
-        () -> {
-          Life next = new Life(latch);
-          life = null;
-          next.machine = maker.apply(next);
-          life = next;
-        });
+    Life next = new Life(latch);
+    working.start();
+    try {
+      next.machine = maker.apply(next);
+    } finally {
+      working.stop();
+    }
+    life = next;
   }
 
-  /** Once this returns, the machine will not run again, and its table may be closed. */
+  /** For the loop. The machine will not run again, and its table may be closed. */
+  void dropMachine() {
+    life = null;
+  }
+
+  /** The same for any other thread, which waits for the loop. */
   void stop() {
-    exclusively(() -> life = null);
+    execute(this::dropMachine);
+    awaitTasks();
   }
 
-  /** Calls the machine on this thread, unless it has stopped or its fuse has blown. */
+  void awaitTasks() {
+    var done = new CompletableFuture<Void>();
+    execute(() -> done.complete(null));
+    done.join();
+  }
+
+  /** For the loop. Calls the machine, unless it has stopped or its fuse has blown. */
   void call(FailureLatch latch, Consumer<Machine> action) {
-    exclusively(
-        () -> {
-          if (life != null && !latch.isBlown()) {
-            action.accept(life.machine);
-          }
-        });
+    Life current = life;
+    if (current != null && !latch.isBlown()) {
+      working.start();
+      try {
+        action.accept(current.machine);
+      } finally {
+        working.stop();
+      }
+    }
   }
 
   boolean isStuck() {
@@ -86,27 +101,6 @@ final class MachineRunner implements Receiver, AutoCloseable {
   public void close() {
     inbox.close();
     loop.close();
-  }
-
-  /** Otherwise a busy applier would let in just one message for each entry. */
-  private void inOneTurnAtTheLock(Runnable calls) {
-    lock.lock();
-    try {
-      calls.run();
-    } finally {
-      lock.unlock();
-    }
-  }
-
-  private void exclusively(Runnable work) {
-    lock.lock();
-    working.start();
-    try {
-      work.run();
-    } finally {
-      working.stop();
-      lock.unlock();
-    }
   }
 
   /** The loop as one machine sees it. Its tasks die with it. */

@@ -7,10 +7,15 @@ import java.nio.file.Path;
 @FunctionalInterface
 public interface Migration {
   /**
-   * Runs on the replica's own thread, each time before it opens its files. So it must be quick once
+   * Runs on a thread that may wait, each time before it opens its files. So it must be quick once
    * it is done, and must finish a run that a crash has cut short. The folder need not exist.
    *
    * @throws IOException to keep the replica closed. It then tries again.
    */
   void run(Path replicaFolder) throws IOException;
+
+  /** Whether an earlier release may open the files again. Any thread may ask, and often. */
+  default boolean keepsOldForm() {
+    return false;
+  }
 }

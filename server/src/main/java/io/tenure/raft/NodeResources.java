@@ -2,6 +2,7 @@ package io.tenure.raft;
 
 import io.tenure.flow.ByteBudget;
 import io.tenure.kv.Rocks;
+import io.tenure.loop.Loop;
 import io.tenure.raft.snapshot.CheckpointSender;
 import io.tenure.wire.Address;
 import io.tenure.wire.Outbox;
@@ -13,6 +14,7 @@ import java.util.function.Function;
  * What all of a node's replicas share.
  *
  * @param outbox sends from the node's Raft address
+ * @param raftLoop runs the Raft of all groups. No machine's code runs there, and nothing waits.
  * @param background for work that may take minutes: making, checking and fetching checkpoints, and
  *     slow syncs
  * @param stopping the process is about to end, so none of them should lead
@@ -23,6 +25,7 @@ public record NodeResources(
     Function<Address, Outbox> outboxes,
     Outbox outbox,
     Rocks rocks,
+    Loop raftLoop,
     ExecutorService background,
     CheckpointSender checkpointSender,
     MapConfirmer mapConfirmer,

@@ -1,25 +1,23 @@
 package io.tenure.raft;
 
-import com.alipay.sofa.jraft.Closure;
-import com.alipay.sofa.jraft.entity.Task;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.group.Log;
-import io.tenure.raft.jraft.PeerClocks;
-import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
-/** The log as a machine sees it: open only while it leads, and only while little is un-applied. */
-public final class Proposals implements Log {
-  public static final long MOST_BYTES = 32 << 20;
-
-  /** Fewer than JRaft's queues hold, so that no thread of its ever blocks on a slow machine. */
-  public static final int MOST_ENTRIES = 2048;
+/**
+ * The log as a machine sees it: open only while it leads, and only while little is un-applied. The
+ * machine's loop proposes, and the raft loop takes the proposals from here.
+ */
+final class Proposals implements Log, AutoCloseable {
+  static final long MOST_BYTES = 32 << 20;
+  static final int MOST_ENTRIES = 2048;
 
   /**
    * A log that is this late, with more than a little waiting, takes no more. On slow links the
@@ -30,33 +28,57 @@ public final class Proposals implements Log {
 
   private static final long ALWAYS_TAKEN_BYTES = 1 << 20;
 
-  private final Consumer<Task> raft;
+  @FunctionalInterface
+  interface Taker {
+    /** Returns the entry's index, or 0 if it is dropped. */
+    long take(long term, ByteString entry);
+  }
+
+  /** An entry that has been neither applied nor dropped, as far as the machine's loop knows. */
+  private static final class Pending {
+    final long term;
+    final int bytes;
+    final long proposedNanos;
+    volatile long index = Long.MAX_VALUE;
+
+    Pending(long term, int bytes, long proposedNanos) {
+      this.term = term;
+      this.bytes = bytes;
+      this.proposedNanos = proposedNanos;
+    }
+  }
+
+  private record Proposal(ByteString entry, Pending pending) {}
+
+  private final Runnable onProposed;
   private final LongSupplier nanoTime;
   private final PeerClocks peerClocks;
-  final SharedRoom.Share share;
+  private final SharedRoom.Share share;
+  private final Queue<Proposal> untaken = new ConcurrentLinkedQueue<>();
 
-  /**
-   * When each pending entry was proposed, oldest first. Entries end in the same order. This kind of
-   * queue keeps count of its length.
-   */
-  private final Queue<Long> proposedNanos = new LinkedBlockingQueue<>();
+  /** Oldest first. Entries end in the same order. */
+  private final Queue<Pending> pending = new ArrayDeque<>();
 
   private final AtomicLong pendingBytes = new AtomicLong();
-  private final AtomicLong lastArrivalNanos = new AtomicLong(System.nanoTime());
+  private final AtomicLong lastArrivalNanos;
   private volatile long leadingTerm;
 
-  Proposals(Consumer<Task> raft, LongSupplier nanoTime, PeerClocks peerClocks, SharedRoom room) {
-    this.peerClocks = peerClocks;
-    this.share = room.join(pendingBytes::get);
-    this.raft = raft;
+  Proposals(Runnable onProposed, LongSupplier nanoTime, PeerClocks peerClocks, SharedRoom room) {
+    this.onProposed = onProposed;
     this.nanoTime = nanoTime;
+    this.peerClocks = peerClocks;
+    this.lastArrivalNanos = new AtomicLong(nanoTime.getAsLong());
+    this.share = room.join(pendingBytes::get);
   }
 
   void open(long term) {
+    forget(0, term);
     leadingTerm = term;
   }
 
-  void shut() {
+  /** Those of this term still count, since a leader whose hand-over fails leads on. */
+  void shut(long term) {
+    forget(0, term);
     leadingTerm = 0;
   }
 
@@ -64,10 +86,21 @@ public final class Proposals implements Log {
     return leadingTerm == term;
   }
 
-  /** To be called before JRaft is given entries, so that none can be applied first. */
+  void applied(long index) {
+    forget(index, 0);
+  }
+
+  private void forget(long lastIndex, long beforeTerm) {
+    while (!pending.isEmpty()
+        && (pending.element().index <= lastIndex || pending.element().term < beforeTerm)) {
+      pendingBytes.addAndGet(-pending.remove().bytes);
+    }
+  }
+
+  /** To be called before Raft is given entries, so that none can be applied first. */
   void entriesArrive() {
-    long nowNanos = System.nanoTime();
-    lastArrivalNanos.updateAndGet(last -> nowNanos - last > 0 ? nowNanos : last);
+    long nowNanos = nanoTime.getAsLong();
+    lastArrivalNanos.accumulateAndGet(nowNanos, (last, now) -> now - last > 0 ? now : last);
   }
 
   @Override
@@ -86,22 +119,39 @@ public final class Proposals implements Log {
     if (term == 0 || isFull() || !share.hasRoomFor(entry.size())) {
       return;
     }
-    int bytes = entry.size();
-    pendingBytes.addAndGet(bytes);
-    proposedNanos.add(nanoTime.getAsLong());
-    Closure appliedOrDropped =
-        _ -> {
-          pendingBytes.addAndGet(-bytes);
-          proposedNanos.poll();
-        };
+    var added = new Pending(term, entry.size(), nanoTime.getAsLong());
+    pending.add(added);
+    pendingBytes.addAndGet(added.bytes);
     entriesArrive();
-    raft.accept(new Task(ByteBuffer.wrap(entry.toByteArray()), appliedOrDropped, term));
+    untaken.add(new Proposal(inOnePiece(entry), added));
+    onProposed.run();
+  }
+
+  /** A machine reads an entry that is in pieces far more slowly. */
+  private static ByteString inOnePiece(ByteString entry) {
+    return entry.asReadOnlyByteBufferList().size() == 1
+        ? entry
+        : UnsafeByteOperations.unsafeWrap(entry.toByteArray());
   }
 
   private boolean isFull() {
-    Long oldestNanos = proposedNanos.peek();
-    boolean isLate = oldestNanos != null && nanoTime.getAsLong() - oldestNanos > LONGEST_WAIT_NANOS;
+    forget(0, 0);
+    Pending oldest = pending.peek();
+    boolean isLate =
+        oldest != null && nanoTime.getAsLong() - oldest.proposedNanos > LONGEST_WAIT_NANOS;
     return pendingBytes.get() >= (isLate ? ALWAYS_TAKEN_BYTES : MOST_BYTES)
-        || proposedNanos.size() >= MOST_ENTRIES;
+        || pending.size() >= MOST_ENTRIES;
+  }
+
+  /** For the raft loop. */
+  void passTo(Taker raft) {
+    for (Proposal next = untaken.poll(); next != null; next = untaken.poll()) {
+      next.pending.index = raft.take(next.pending.term, next.entry);
+    }
+  }
+
+  @Override
+  public void close() {
+    share.close();
   }
 }

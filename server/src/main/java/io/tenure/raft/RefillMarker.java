@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -26,12 +27,21 @@ final class RefillMarker {
   /** The line's end shows that the note is whole. */
   private static final Pattern FLOOR = Pattern.compile("(\\d{1,18}) (\\d{1,18})\n");
 
+  private final Executor disk;
   private final Flag refilling;
   private final Flag founding;
   private boolean isEmptied;
   private Position notedFloor = Position.EMPTY;
 
   RefillMarker(Path replicaFolder, Position logAtStart) {
+    this(replicaFolder, logAtStart, Runnable::run);
+  }
+
+  /**
+   * @param disk makes the changes to its files, before the replica does anything else
+   */
+  RefillMarker(Path replicaFolder, Position logAtStart, Executor disk) {
+    this.disk = disk;
     refilling = new Flag(replicaFolder.resolve("meta").resolve("refilling"));
     founding = new Flag(replicaFolder.resolve("meta").resolve("founding"));
     isEmptied =
@@ -67,21 +77,22 @@ final class RefillMarker {
    *
    * @param isOver whether it has reached its floor, or an operator has given its old disk up
    * @param committedIndex 0 while a power cut could still take its first entries
+   * @param isFloorSynced whether its disk has what its log has up to the floor
    */
-  void update(boolean isOver, Position log, long committedIndex) {
+  void update(boolean isOver, Position log, long committedIndex, boolean isFloorSynced) {
     isEmptied &= !isOver;
     if (!isEmptied && log.equals(Position.EMPTY)) {
       founding.set(true);
     } else if (committedIndex > 0) {
       founding.set(false);
     }
-    refilling.set(isEmptied);
+    refilling.set(isEmptied || (refilling.isSet && !isFloorSynced));
   }
 
   /** Call this after {@link #update}, with the floor that the gate has set. */
   void noteFloor(Position floor) {
     if (isEmptied && !floor.equals(notedFloor)) {
-      write(noteOf(floor));
+      disk.execute(() -> write(noteOf(floor)));
       notedFloor = floor;
     }
   }
@@ -99,7 +110,7 @@ final class RefillMarker {
   }
 
   /** A file that is there or not. */
-  private static final class Flag {
+  private final class Flag {
     private final Path file;
     private boolean isSet;
 
@@ -109,9 +120,13 @@ final class RefillMarker {
     }
 
     void set(boolean wanted) {
-      if (isSet == wanted) {
-        return;
+      if (isSet != wanted) {
+        disk.execute(() -> save(wanted));
+        isSet = wanted;
       }
+    }
+
+    private void save(boolean wanted) {
       try {
         if (wanted) {
           Files.createFile(file);
@@ -122,7 +137,6 @@ final class RefillMarker {
       } catch (IOException e) {
         throw DiskException.of(e);
       }
-      isSet = wanted;
     }
   }
 }

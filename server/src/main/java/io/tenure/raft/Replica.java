@@ -2,9 +2,7 @@ package io.tenure.raft;
 
 import io.tenure.group.Machine;
 import io.tenure.kv.DiskException;
-import io.tenure.loop.ThreadLoop;
 import io.tenure.raft.election.Incarnations;
-import io.tenure.raft.jraft.RaftNode;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.Receiver;
 import java.io.IOException;
@@ -37,7 +35,7 @@ final class Replica {
   private static final String KEEPS_FAILING =
       "It has failed again and again, and has only just started.";
 
-  private final ThreadLoop loop;
+  private final ReplicaLoop loop;
   private final Inbox inbox;
   private final ReplicaContext context;
   private final Receiver machine;
@@ -65,9 +63,9 @@ final class Replica {
       CompletableFuture<Void> folderIsFree) {
     int group = placement.group();
     this.placement = new AtomicReference<>(placement);
-    loop = new ThreadLoop(shared.node() + "-raft-" + group);
+    loop = new ReplicaLoop(shared.raftLoop(), shared.background());
     nextSearchNanos = loop.nanoTime();
-    inbox = new Inbox(loop, shared.inboxBudget());
+    inbox = new Inbox(loop, shared.inboxBudget(), loop::hasWorkAside);
     MachineRunner runner =
         new MachineRunner(shared.node() + "-machine-" + group, shared.inboxBudget());
     ReplicaId self = placement.replicaOn(shared.node());
@@ -85,7 +83,7 @@ final class Replica {
             new AtomicLong());
     machine = new DiskNotices(context);
     waitingFor("Opening its files.", false);
-    loop.execute(
+    loop.executeAside(
         () -> {
           folderIsFree.join();
           start();
@@ -117,7 +115,7 @@ final class Replica {
   }
 
   void linkLost(String peer) {
-    loop.execute(() -> whileRunning(() -> engine.calls.linkLost(peer)));
+    loop.execute(() -> whileRunning(() -> engine.raft.linkLost(peer)));
   }
 
   CompletableFuture<List<String>> nodesAtStake() {
@@ -140,7 +138,7 @@ final class Replica {
   }
 
   CompletableFuture<Void> stop() {
-    loop.execute(
+    loop.executeAside(
         () -> {
           try {
             closeEngine();
@@ -155,18 +153,25 @@ final class Replica {
   }
 
   private void start() {
-    FailureLatch latch = new FailureLatch(cause -> loop.execute(() -> recover(cause)));
+    FailureLatch latch = new FailureLatch(cause -> loop.executeAside(() -> recover(cause)));
     startedNanos = loop.nanoTime();
+    checkWrites();
     try {
       context.shared().migration().run(context.folder());
       Divergence.throwIfRecordedIn(context.folder());
-      engine =
-          new Engine(context, latch, placement.get().timeouts().electionNanos(), nonces.nextLong());
-      engine.start(placement.get().wantedVoters());
+      engine = new Engine(context, latch, placement.get().timeouts().electionNanos());
+      engine.start(placement.get().wantedVoters(), nonces.nextLong());
       member = new RunningReplica(engine, placement::get, nonces.nextLong());
       tick(latch);
-    } catch (IOException | InterruptedException | RuntimeException e) {
+    } catch (IOException | RuntimeException e) {
       latch.blow(e);
+    }
+  }
+
+  /** A running replica has this done at every tick, but on a full disk none may run for long. */
+  private void checkWrites() {
+    if (failuresInARow > 0) {
+      context.shared().writeCheck().tick(loop.nanoTime(), context.shared().background());
     }
   }
 
@@ -199,12 +204,8 @@ final class Replica {
   }
 
   private void whileRunning(Runnable work) {
-    if (member != null && !engine.latch.isBlown()) {
-      try {
-        work.run();
-      } catch (RuntimeException e) {
-        engine.latch.blow(e);
-      }
+    if (member != null) {
+      engine.run(work);
     }
   }
 
@@ -215,9 +216,7 @@ final class Replica {
       closeEngine();
       return;
     }
-    boolean mayBeDamaged =
-        cause instanceof RaftNode.WillNotStart
-            || (cause instanceof DiskException disk && disk.isDamage());
+    boolean mayBeDamaged = cause instanceof DiskException disk && disk.isDamage();
     String why = cause instanceof DiskException ? cause.getMessage() : cause.toString();
     waitingFor(
         mayBeDamaged
@@ -233,6 +232,7 @@ final class Replica {
     context.shared().writeCheck().doubt();
     boolean ranForLong = hasRunForLong();
     failuresInARow = ranForLong ? 1 : failuresInARow + 1;
+    checkWrites();
     pauseNanos = ranForLong ? FIRST_PAUSE_NANOS : Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
     boolean mayHaveBadSectors = (mayBeDamaged || isOfTheDisk) && isSearchOfSectorsDue();
     hasDiskFailed |= mayBeDamaged || isOfTheDisk;
@@ -244,7 +244,7 @@ final class Replica {
     if (mayBeDamaged || hadBadSectors) {
       salvage();
     }
-    loop.after(pauseNanos, this::start);
+    loop.after(pauseNanos, () -> loop.aside(this::start));
   }
 
   /** A search reads every file, so one failure is not enough, and searches are kept rare. */

@@ -1,7 +1,6 @@
 package io.tenure.raft;
 
 import io.tenure.group.Machine;
-import io.tenure.loop.Loop;
 import io.tenure.raft.election.Incarnations;
 import io.tenure.wire.Address;
 import io.tenure.wire.RaftMessage;
@@ -11,7 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * The parts of one replica that outlast its failures and fresh starts.
  *
- * @param loop the raft loop
+ * @param loop its part of the raft loop
  */
 public record ReplicaContext(
     NodeResources shared,
@@ -19,7 +18,7 @@ public record ReplicaContext(
     ReplicaId self,
     Incarnations incarnations,
     Path folder,
-    Loop loop,
+    ReplicaLoop loop,
     Machine.Factory machines,
     MachineRunner runner,
     AtomicLong checkpoints,

@@ -23,6 +23,20 @@ public record ReplicaId(String node, int number) implements Comparable<ReplicaId
         : new ReplicaId(text.substring(0, at), Integer.parseInt(text.substring(at + 1)));
   }
 
+  /** The reverse of {@link #toStored}. */
+  public static ReplicaId parseStored(String text) {
+    int at = text.lastIndexOf(':');
+    if (at < 0) {
+      throw new IllegalArgumentException("not a replica: " + text);
+    }
+    return new ReplicaId(text.substring(0, at), Integer.parseInt(text.substring(at + 1)) - 1);
+  }
+
+  /** As votes and checkpoints name it on disk. */
+  public String toStored() {
+    return node + ":" + (number + 1);
+  }
+
   @Override
   public int compareTo(ReplicaId other) {
     return ORDER.compare(this, other);

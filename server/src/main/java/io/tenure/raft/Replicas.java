@@ -3,8 +3,7 @@ package io.tenure.raft;
 import com.google.protobuf.Message;
 import io.tenure.group.Machine;
 import io.tenure.kv.Rocks;
-import io.tenure.raft.jraft.Signals;
-import io.tenure.raft.jraft.Tuning;
+import io.tenure.loop.ThreadLoop;
 import io.tenure.raft.snapshot.CheckpointSender;
 import io.tenure.wire.Address;
 import io.tenure.wire.Outbox;
@@ -35,11 +34,6 @@ public final class Replicas implements Receiver, AutoCloseable {
   private static final int VOUCH_SECONDS = 5;
   private static final int CLOSE_SECONDS = 10;
 
-  static {
-    Tuning.setProperties();
-    Signals.loadJRaftWithoutThem();
-  }
-
   /**
    * Where replicas keep their files, and how much they may use.
    *
@@ -52,6 +46,7 @@ public final class Replicas implements Receiver, AutoCloseable {
   public record Settings(
       Path folder, long checkpointBytes, long cacheBytes, Duration shrinkAfter) {}
 
+  private final ThreadLoop raftLoop;
   private final NodeResources shared;
   private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
   private final Map<Integer, CompletableFuture<Void>> removals = new HashMap<>();
@@ -70,6 +65,7 @@ public final class Replicas implements Receiver, AutoCloseable {
       Function<Address, Outbox> outboxes,
       MapConfirmer mapConfirmer,
       Migration migration) {
+    raftLoop = new ThreadLoop(node + "-raft-loop");
     shared =
         new NodeResources(
             node,
@@ -77,6 +73,7 @@ public final class Replicas implements Receiver, AutoCloseable {
             outboxes,
             outboxes.apply(Address.raft(node)),
             new Rocks(settings.folder(), settings.cacheBytes()),
+            raftLoop,
             Executors.newCachedThreadPool(
                 Thread.ofPlatform().name(node + "-disk-", 0).daemon().factory()),
             new CheckpointSender(node),
@@ -217,6 +214,7 @@ public final class Replicas implements Receiver, AutoCloseable {
     }
     replicas.values().stream().map(Replica::stop).toList().forEach(CompletableFuture::join);
     removals.values().forEach(CompletableFuture::join);
+    raftLoop.close();
     shared.checkpointSender().close();
     shared.background().shutdown();
     try {

@@ -1,6 +1,7 @@
 package io.tenure.raft;
 
 import io.tenure.raft.core.Position;
+import io.tenure.raft.core.Voters;
 import io.tenure.raft.election.CommittedEntries;
 import io.tenure.raft.election.CommittedEntries.Mark;
 import io.tenure.raft.election.ForgetfulPair;
@@ -13,11 +14,12 @@ import io.tenure.raft.election.Testimony;
 import io.tenure.raft.election.Testimony.Memory;
 import io.tenure.raft.election.TwoVoters;
 import io.tenure.raft.election.TwoVoters.Survivor;
-import io.tenure.raft.jraft.Responder;
+import io.tenure.raft.snapshot.CommitPoint;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.RaftMessage.Answer;
 import io.tenure.wire.RaftMessage.ContentCase;
 import io.tenure.wire.RaftMessage.Probe;
+import io.tenure.wire.RaftMessage.Reply;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -80,12 +82,12 @@ final class RunningReplica {
         new CommitMarkFile(
             context.folder(), context.shared().background(), context.loop().nanoTime());
     long lastIndex = standing().log().index();
-    Mark saved = commitMarks.loadFor(lastIndex, engine.raft::termAt);
+    Mark saved = commitMarks.loadFor(lastIndex, engine::termAt);
     this.markedIndex = saved.index();
     this.committed =
         new CommittedEntries(
-            engine.raft::termAt, saved.within(lastIndex), engine.appliedIndex(), engine.term());
-    this.refillMarker = new RefillMarker(context.folder(), standing().log());
+            engine::termAt, saved.within(lastIndex), engine.appliedIndex(), engine.term());
+    this.refillMarker = new RefillMarker(context.folder(), standing().log(), engine::aside);
     context.incarnations().begin(System.currentTimeMillis());
     this.gate = new RestartGate(context.self(), nonce, placement.get(), testimony());
     this.loneSurvivor = new LoneSurvivor(context.self());
@@ -107,18 +109,17 @@ final class RunningReplica {
       case PROBE -> answer(sender, message.getProbe());
       case ANSWER -> heard(sender, message);
       case CALL -> {
-        Responder responder = new Responder(context, engine.latch, peer, message.getCall().getId());
         if (voter == null) {
-          responder.sendResponse(Responder.refusal("the replica has not been let in yet"));
+          engine.links.putOff(sender, message.getCall());
         } else {
-          voter.called(message.getCall(), responder);
+          voter.called(sender, message.getCall());
         }
       }
       case REPLY -> {
         if (voter != null) {
-          voter.replied(peer, message.getReply());
+          voter.replied(sender, message.getReply());
         }
-        if (leadership != null && !message.getReply().hasError()) {
+        if (leadership != null && message.getReply().getVerdict() != Reply.Verdict.NOT_NOW) {
           leadership.replied(peer, !message.getCannotSave(), context.loop().nanoTime());
         }
       }
@@ -150,14 +151,16 @@ final class RunningReplica {
   long tick() {
     long now = context.loop().nanoTime();
     engine.tick(now);
-    var mark = new Mark(engine.raft.committedIndex(), engine.term());
-    commitMarks.saveIfDue(mark, now, () -> engine.noteCommitPoint(mark.index()));
+    // A bad record up to the mark counts as damage, so the mark must not pass what is synced.
+    var mark =
+        new Mark(Math.min(engine.raft.committedIndex(), engine.raft.syncedIndex()), engine.term());
+    commitMarks.saveIfDue(mark, now, () -> savingOfCommitPoint(mark.index()));
     updateGate();
     if (voter != null) {
       voter.tick();
     }
     if (!replay.isOver() && gate.mayStand()) {
-      replay.observe(engine.raft.lastApplied(), standing().log().index(), now);
+      replay.observe(engine.lastApplied(), standing().log().index(), now);
     }
     if (now - probedNanos >= PROBE_EVERY_NANOS) {
       probedNanos = now;
@@ -177,6 +180,11 @@ final class RunningReplica {
     boolean electionIsNear =
         voter != null && voter.quietNanos() + SLOW_TICK_NANOS > engine.electionNanos;
     return electionIsNear ? FAST_TICK_NANOS : SLOW_TICK_NANOS;
+  }
+
+  private Runnable savingOfCommitPoint(long index) {
+    Optional<CommitPoint> point = engine.commitPointAt(index);
+    return () -> point.ifPresent(new CommitPointFile(context.folder())::save);
   }
 
   /** The silent nodes that {@link #vouch} would give up. */
@@ -202,14 +210,14 @@ final class RunningReplica {
         && (!gate.mayStand()
             || orderlyStop.isReady(
                 standing(),
-                !engine.raft.settledVoters().isEmpty(),
+                !engine.settledVoters().isEmpty(),
                 placement.get().wantedVoters(),
                 context.loop().nanoTime()));
   }
 
   ReplicaStatus status() {
     boolean leads = engine.raft.leads() && leadership != null && leadership.term() == engine.term();
-    List<ReplicaId> voters = engine.raft.leads() ? engine.raft.settledVoters() : List.of();
+    List<ReplicaId> voters = engine.raft.leads() ? engine.settledVoters() : List.of();
     boolean isReplaying = !replay.isOver() && !engine.leader().isEmpty();
     Optional<String> withoutVote = whyItHasNoVote();
     return new ReplicaStatus(
@@ -237,7 +245,7 @@ final class RunningReplica {
   private Optional<String> whyItHasNoVote() {
     List<ReplicaId> pair = TwoVoters.pairIn(standing());
     // Its own log may not have reached the entry that left it out.
-    boolean hasTwoVoters = !pair.isEmpty() || engine.raft.lastApplied() < twoVotersAtIndex;
+    boolean hasTwoVoters = !pair.isEmpty() || engine.lastApplied() < twoVotersAtIndex;
     boolean isLeftOut =
         hasTwoVoters
             && !pair.contains(context.self())
@@ -280,7 +288,7 @@ final class RunningReplica {
   }
 
   private void standAmong(List<ReplicaId> voters, List<ReplicaId> oldVoters) {
-    if (gate.mayStand() && engine.raft.overrideVoters(voters, oldVoters)) {
+    if (gate.mayStand() && engine.raft.overrideVoters(new Voters(voters, oldVoters))) {
       LOG.warn(
           "Group {}: at an operator's word, {} stands among {}",
           context.group(),
@@ -308,7 +316,7 @@ final class RunningReplica {
               .setIsStopping(context.shared().stopping().get())
               .setPlacementRevision(placement.get().revision());
       if (engine.raft.leads() && !TwoVoters.pairIn(standing()).isEmpty()) {
-        probe.setTwoVotersAtIndex(engine.raft.lastApplied());
+        probe.setTwoVotersAtIndex(engine.lastApplied());
       }
       if (!engine.raft.knowsLeader()) {
         addGivenUp(probe);
@@ -353,7 +361,7 @@ final class RunningReplica {
             .setIsSearching(isSearching())
             .setAdmitted(voter != null)
             .setFitToLead(voter != null && voter.isFitToLead())
-            .setAppliedIndex(engine.raft.lastApplied())
+            .setAppliedIndex(engine.lastApplied())
             .setPlacementRevision(placement.get().revision())
             .setNewestRevision(Math.max(placement.get().revision(), heardRevision))
             .setProbeRevision(probe.getPlacementRevision());
@@ -387,14 +395,14 @@ final class RunningReplica {
     updateGate();
     // A peer that has restarted since this replica was let in may be waiting for its former log.
     boolean mayHoldPeerBack = voter != null && !engine.raft.knowsLeader() && !answer.getAdmitted();
-    if (gate.waitsForLostLogs() || mayHoldPeerBack) {
-      lend(peer, testimony);
+    if ((gate.waitsForLostLogs() || mayHoldPeerBack) && hasFormerLog()) {
+      engine.aside(() -> lend(peer, testimony));
     }
     List<ReplicaId> voters = forgetfulPair.votersIn(standing(), placement.get().possibleVoters());
     forgetfulPair
         .heard(peer, testimony, standing().log(), voters)
         .filter(_ -> gate.mayStand())
-        .ifPresent(oldVoters -> engine.raft.overrideVoters(voters, oldVoters));
+        .ifPresent(oldVoters -> engine.raft.overrideVoters(new Voters(voters, oldVoters)));
     orderlyStop.heard(peer);
     loneSurvivor.heard(peer, answer.getAdmitted()).ifPresent(three -> standAmong(three, List.of()));
     if (leadership != null && !message.getCannotSave()) {
@@ -413,6 +421,10 @@ final class RunningReplica {
         .offerFor(context.self(), testimony(), nowNanos)
         .flatMap(it -> LentEntries.take(engine, it, committedIndex()))
         .ifPresent(refusal -> former.declinedBy(context.self(), refusal));
+  }
+
+  private boolean hasFormerLog() {
+    return engine.formerLog.soundEnd().isPresent();
   }
 
   private boolean isSearching() {
@@ -438,27 +450,32 @@ final class RunningReplica {
   private void admitIfReady() {
     if (gate.mayStand() && standing().log().index() < committed.indexAtStart()) {
       // A log at its floor has every committed entry, unless the group has lost some.
-      throw Divergence.recordIn(context.folder());
+      engine.aside(() -> Divergence.recordAndThrow(context.folder()));
+      return;
     }
     if (gate.mayStand()) {
       // Its log has those entries again, or they have been given up.
       markedIndex = 0;
     }
-    if (gate.mayStand() || gate.wasOpenedByOperator()) {
-      engine.formerLog.forget();
+    if ((gate.mayStand() || gate.wasOpenedByOperator()) && hasFormerLog() && isFloorSynced()) {
+      engine.aside(engine.formerLog::forget);
     }
     if (gate.isAdmitted()) {
       refillMarker.update(
-          gate.mayStand() || gate.wasOpenedByOperator(), standing().log(), committedIndex());
+          gate.mayStand() || gate.wasOpenedByOperator(),
+          standing().log(),
+          Math.min(committedIndex(), engine.raft.syncedIndex()),
+          isFloorSynced());
       refillMarker.noteFloor(gate.floor());
     }
     if (voter != null && engine.term() < gate.fencedTerm()) {
-      engine.raft.stepDown(gate.fencedTerm(), "an operator has given entries up");
+      // An operator has given entries up.
+      engine.raft.stepDown(gate.fencedTerm());
     }
     if (voter == null && gate.isAdmitted()) {
       engine.requireSavedLog();
       context.incarnations().gateOpened();
-      engine.raft.stepDown(gate.fencedTerm(), "let in");
+      engine.raft.stepDown(gate.fencedTerm());
       voter = new Voter(engine, gate, committed, placement);
       LOG.info(
           "Group {}: {} is let in at term {}",
@@ -466,6 +483,11 @@ final class RunningReplica {
           context.shared().node(),
           engine.term());
     }
+  }
+
+  private boolean isFloorSynced() {
+    return engine.raft.syncedIndex()
+        >= Math.min(gate.floor().index(), engine.raft.log().lastIndex());
   }
 
   private Testimony testimony() {
@@ -487,10 +509,10 @@ final class RunningReplica {
   }
 
   private long committedTerm() {
-    return engine.raft.termAt(Math.min(committedIndex(), standing().log().index()));
+    return engine.termAt(Math.min(committedIndex(), standing().log().index()));
   }
 
   private Standing standing() {
-    return engine.raft.standing(engine.term(), placement.get().wantedVoters());
+    return engine.standing(placement.get().wantedVoters());
   }
 }

@@ -9,7 +9,6 @@ import io.tenure.raft.log.LogRepair;
 import io.tenure.raft.log.LogSurvey;
 import io.tenure.raft.log.PrecedingTerms;
 import io.tenure.raft.log.Stretch;
-import io.tenure.raft.log.VoteFile;
 import io.tenure.raft.snapshot.CheckpointRepair;
 import io.tenure.raft.snapshot.CommitPoint;
 import java.io.IOException;
@@ -65,7 +64,7 @@ final class Salvage {
         CommitPoint.lastUpTo(tableIndex, log.end(), new CommitPointFile(folder).load())
             .filter(it -> it.index() > rebuildableIndex() && it.index() >= namedIndex);
     if (point.isPresent()) {
-      checkpoints.makeFromTable(point.get().meta());
+      checkpoints.makeFromTable(point.get().checkpoint());
       checkpointIndex = point.get().index();
     }
     if (rebuildableIndex() < namedIndex) {

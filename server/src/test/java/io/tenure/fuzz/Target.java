@@ -10,6 +10,8 @@ import io.tenure.edge.http.SocketFuzzer;
 import io.tenure.host.idempotency.FingerprintsFuzzer;
 import io.tenure.net.LinkFuzzer;
 import io.tenure.raft.core.CallsFuzzer;
+import io.tenure.raft.log.RecordsFuzzer;
+import io.tenure.raft.snapshot.CheckpointListFuzzer;
 import io.tenure.runtime.ArgumentsFuzzer;
 import io.tenure.security.tokens.TokenFuzzer;
 import io.tenure.store.shard.BatchFuzzer;
@@ -39,8 +41,10 @@ enum Target {
   FINGERPRINTS(FingerprintsFuzzer.class, FingerprintsFuzzer::fuzzerTestOneInput),
   BACKUP(BackupFuzzer.class, BackupFuzzer::fuzzerTestOneInput),
   APPEND(CallsFuzzer.class, CallsFuzzer::fuzzerTestOneInput),
+  CHECKPOINT(CheckpointListFuzzer.class, CheckpointListFuzzer::fuzzerTestOneInput),
   BATCH(BatchFuzzer.class, BatchFuzzer::fuzzerTestOneInput),
   ENTRY(OldEntryFuzzer.class, OldEntryFuzzer::fuzzerTestOneInput),
+  RECORD(RecordsFuzzer.class, RecordsFuzzer::fuzzerTestOneInput),
   LINK(LinkFuzzer.class, LinkFuzzer::fuzzerTestOneInput);
 
   private static final Pattern ESCAPE = Pattern.compile("\\\\(r|n|x\\p{XDigit}{2})");

@@ -3,16 +3,14 @@ package io.tenure.net;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
-import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tenure.fuzz.Logged;
 import io.tenure.fuzz.Piece;
 import io.tenure.fuzz.Wire;
+import io.tenure.raft.core.Calls;
 import io.tenure.wire.Address;
 import io.tenure.wire.Hello;
 import io.tenure.wire.NodeInfo;
@@ -28,14 +26,6 @@ import java.util.List;
  */
 public final class LinkFuzzer {
   private static final Address MAILBOX = Address.raft("self");
-  private static final List<Parser<?>> RAFT_BODIES =
-      List.of(
-          RpcRequests.AppendEntriesRequest.parser(),
-          RpcRequests.AppendEntriesResponse.parser(),
-          RpcRequests.RequestVoteRequest.parser(),
-          RpcRequests.InstallSnapshotRequest.parser(),
-          RpcRequests.GetFileRequest.parser(),
-          RpcRequests.ErrorResponse.parser());
 
   private record Outcome(List<Message> delivered, boolean isOpen) {}
 
@@ -93,12 +83,10 @@ public final class LinkFuzzer {
     ByteBuf again = Unpooled.wrappedBuffer(encoded(message));
     assertThat(Frame.readFrom(again, Frame.MAX_BODY_BYTES).message()).isEqualTo(message);
     if (message instanceof RaftMessage raft) {
-      for (Parser<?> parser : RAFT_BODIES) {
-        try {
-          parser.parseFrom(raft.hasCall() ? raft.getCall().getBody() : raft.getReply().getBody());
-        } catch (InvalidProtocolBufferException _) {
-          // The one exception that a replica expects, and answers with a refusal.
-        }
+      try {
+        Calls.check(raft.getCall());
+      } catch (IllegalArgumentException _) {
+        // The one exception that a replica expects, and answers with a refusal.
       }
     }
   }

@@ -2,25 +2,20 @@ package io.tenure.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
-import com.alipay.sofa.jraft.entity.LogEntry;
-import com.alipay.sofa.jraft.entity.LogId;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.MapChanges;
 import io.tenure.coordinator.Coordinator;
 import io.tenure.kv.Rocks;
 import io.tenure.kv.RocksTable;
-import io.tenure.raft.log.LogRecords;
+import io.tenure.raft.core.Entry;
+import io.tenure.raft.log.legacy.JRaftRecords;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.MapChange;
 import io.tenure.wire.NodeInfo;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -169,18 +164,10 @@ class ClusterMarkTest {
 
   private void writeLog(MapChange... changes) throws IOException {
     Path log = Files.createDirectories(path.resolve("groups/0/log"));
-    try (var out =
-        new DataOutputStream(Files.newOutputStream(log.resolve("%020d.log".formatted(1))))) {
+    try (var out = Files.newOutputStream(log.resolve("%020d.log".formatted(1)))) {
       for (int i = 0; i < changes.length; i++) {
-        var entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
-        entry.setId(new LogId(i + 1, 1));
-        entry.setData(ByteBuffer.wrap(changes[i].toByteArray()));
-        byte[] body = LogRecords.CODEC.encoder().encode(entry);
-        var checksum = new CRC32C();
-        checksum.update(body);
-        out.writeInt(body.length);
-        out.writeInt((int) checksum.getValue());
-        out.write(body);
+        var entry = new Entry(i + 1, 1, Entry.Kind.COMMAND, changes[i].toByteString());
+        out.write(JRaftRecords.encode(entry));
       }
     }
   }

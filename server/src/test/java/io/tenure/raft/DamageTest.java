@@ -9,7 +9,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.kv.DiskException;
 import io.tenure.kv.Folders;
-import io.tenure.raft.jraft.RaftCalls;
+import io.tenure.raft.core.Checksums;
+import io.tenure.raft.log.RecordPlaces;
 import io.tenure.wire.Address;
 import io.tenure.wire.Leader;
 import io.tenure.wire.RaftMessage;
@@ -39,9 +40,11 @@ class DamageTest extends GroupTestBase {
       group.flushTable("b");
     }
     group.stop("b");
-    try (FileChannel log = FileChannel.open(files("b", "log", ".log").getLast(), WRITE)) {
-      assertThat(log.size()).isGreaterThan(5000);
-      log.truncate(log.size() - 500);
+    Path newest = files("b", "log", ".log").getLast();
+    var records = new RecordPlaces(newest);
+    try (FileChannel log = FileChannel.open(newest, WRITE)) {
+      assertThat(records.totalBytes()).isGreaterThan(5000);
+      log.truncate(records.offsetFromEnd(500));
     }
 
     group.start("b");
@@ -181,7 +184,7 @@ class DamageTest extends GroupTestBase {
           piece.setData(ByteString.copyFrom(data));
           // The second time, only the check of the whole checkpoint can notice.
           if (tampered.get() == 2) {
-            piece.setChecksum(RaftCalls.checksum(piece.getData()));
+            piece.setChecksum(Checksums.of(piece.getData()));
           }
           return raft.build();
         });

@@ -90,7 +90,7 @@ class DerivedDataTest extends GroupTestBase {
     group.awaitAllSavedOn("b");
     await().until(() -> group.status("b").checkpoints() > 0);
     group.stop("b");
-    // JRaft must delete an unfinished checkpoint, and cannot reach a path of over 4,096 bytes.
+    // A start must delete an unfinished checkpoint, and cannot reach a path of over 4,096 bytes.
     String deep = ("d".repeat(200) + "/").repeat(15);
     Path outside = group.folder("b").resolveSibling("obstacle");
     Files.createDirectories(outside.resolve(deep));

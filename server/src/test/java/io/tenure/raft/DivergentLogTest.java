@@ -3,18 +3,15 @@ package io.tenure.raft;
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
-import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
-import io.tenure.raft.jraft.RaftCalls;
-import io.tenure.raft.log.LogMatching;
+import io.tenure.raft.core.Calls;
+import io.tenure.raft.core.Position;
+import io.tenure.raft.core.Raft;
+import io.tenure.raft.core.Voters;
 import io.tenure.wire.Address;
 import io.tenure.wire.RaftMessage;
+import io.tenure.wire.RaftMessage.Call;
+import io.tenure.wire.RaftMessage.Reply;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -44,7 +41,10 @@ class DivergentLogTest extends GroupTestBase {
     AtomicInteger refusals = new AtomicInteger();
     group.network.tamper(
         message -> {
-          refusals.addAndGet(LogMatching.isMismatch(response(message)) ? 1 : 0);
+          Reply reply = ((RaftMessage) message).getReply();
+          boolean isMismatch =
+              Raft.isAboutTheLog(reply.getKind()) && reply.getVerdict() == Reply.Verdict.NO;
+          refusals.addAndGet(isMismatch ? 1 : 0);
           return message;
         });
 
@@ -58,12 +58,10 @@ class DivergentLogTest extends GroupTestBase {
   void appendBuildsOnAnEntryThatTheFollowerHasCompacted_itIsAccepted() {
     AtomicReference<RaftMessage> append = new AtomicReference<>();
     group.write("a", 1);
-    group.network.tamper(
-        message -> {
-          if (message instanceof RaftMessage raft
-              && raft.getCall().getBody().size() > 1000
-              && raft.getCall().getBody().toStringUtf8().contains("c:1")) {
-            append.compareAndSet(null, raft);
+    group.network.tamperByRoute(
+        (route, message) -> {
+          if (route.to().equals("c") && callIn(message).getBody().size() > 1000) {
+            append.compareAndSet(null, (RaftMessage) message);
           }
           return message;
         });
@@ -78,25 +76,15 @@ class DivergentLogTest extends GroupTestBase {
               group.awaitAllSavedOn("c");
               return group.status("c").checkpoints() >= 2;
             });
-    CompletableFuture<Message> reply = new CompletableFuture<>();
-    group.network.listen(Address.raft("echo"), (_, message) -> reply.complete(message));
-
-    group
-        .network
-        .outbox(Address.raft("echo"))
-        .send(Address.raft("c"), append.get().toBuilder().setFromReplica(1).build());
-
-    await().until(reply::isDone);
-    assertThat(response(reply.join()).getSuccess()).isTrue();
+    assertThat(replyOfCTo(append.get()).getVerdict()).isEqualTo(Reply.Verdict.YES);
   }
 
   @Test
-  void offeredCheckpointIsOlderThanWhatTheFollowerApplied_itIsAcknowledgedAndNotFetched()
-      throws InvalidProtocolBufferException {
+  void offeredCheckpointIsOlderThanWhatTheFollowerApplied_itIsAcknowledgedAndNotFetched() {
     AtomicReference<RaftMessage> envelope = new AtomicReference<>();
-    group.network.tamper(
-        message -> {
-          if (request(message).getPeerId().startsWith("c")) {
+    group.network.tamperByRoute(
+        (route, message) -> {
+          if (route.to().equals("c") && callIn(message).getKind() == Call.Kind.APPEND) {
             envelope.set((RaftMessage) message);
           }
           return message;
@@ -104,33 +92,35 @@ class DivergentLogTest extends GroupTestBase {
     group.write("a", 4);
     group.awaitAllSavedOn("c");
     assertThat(group.status("c").checkpoints()).isZero();
-    AppendEntriesRequest append = request(envelope.get());
-    long term = append.getTerm();
-    ByteString offer =
-        InstallSnapshotRequest.newBuilder()
-            .setGroupId(append.getGroupId())
-            .setServerId(append.getServerId())
-            .setPeerId(append.getPeerId())
-            .setTerm(term)
-            .setMeta(SnapshotMeta.newBuilder().setLastIncludedIndex(2).setLastIncludedTerm(term))
-            .setUri("")
-            .build()
-            .toByteString();
-    RaftMessage.Builder message = envelope.get().toBuilder().setFromReplica(1);
-    message
-        .getCallBuilder()
+    RaftMessage.Builder message = envelope.get().toBuilder();
+    Call.Builder offer = message.getCallBuilder();
+    offer
         .clearHasEntries()
-        .setKind(RaftMessage.Call.Kind.INSTALL_CHECKPOINT)
-        .setBody(offer)
-        .setChecksum(RaftCalls.checksum(offer));
-    CompletableFuture<Message> reply = new CompletableFuture<>();
-    group.network.listen(Address.raft("echo"), (_, answer) -> reply.complete(answer));
+        .setKind(Call.Kind.INSTALL_CHECKPOINT)
+        .setPrevious(new Position(offer.getTerm(), 2).toLogEnd())
+        .setBody(Voters.of(group.placement().wantedVoters()).toBytes())
+        .setChecksum(Calls.checksumOf(offer));
 
-    group.network.outbox(Address.raft("echo")).send(Address.raft("c"), message.build());
+    assertThat(replyOfCTo(message.build()).getVerdict()).isEqualTo(Reply.Verdict.YES);
+  }
 
+  /** The call gets an id that the leader has never used, so only this test heeds the reply. */
+  private Reply replyOfCTo(RaftMessage message) {
+    long id = message.getCall().getId() + Long.MIN_VALUE;
+    var reply = new CompletableFuture<Reply>();
+    group.network.tamper(
+        passing -> {
+          Reply said = ((RaftMessage) passing).getReply();
+          if (said.getId() == id) {
+            reply.complete(said);
+          }
+          return passing;
+        });
+    RaftMessage.Builder again = message.toBuilder();
+    again.getCallBuilder().setId(id);
+    group.network.outbox(Address.raft("a")).send(Address.raft("c"), again.build());
     await().until(reply::isDone);
-    ByteString body = ((RaftMessage) reply.join()).getReply().getBody();
-    assertThat(InstallSnapshotResponse.parser().parsePartialFrom(body).getSuccess()).isTrue();
+    return reply.join();
   }
 
   @Test
@@ -141,54 +131,46 @@ class DivergentLogTest extends GroupTestBase {
     group.write("a", 3);
     group.stop("a");
     AtomicInteger probes = new AtomicInteger();
-    group.network.tamper(
-        message -> {
-          AppendEntriesRequest request = request(message);
-          boolean isProbe = request.getEntriesCount() == 0 && request.hasData();
-          probes.addAndGet(isProbe && request.getPeerId().startsWith("c") ? 1 : 0);
+    group.network.tamperByRoute(
+        (route, message) -> {
+          probes.addAndGet(route.to().equals("c") && isProbe(callIn(message)) ? 1 : 0);
           return message;
         });
-
     group.write(group.awaitLeader("b"), 1);
-
     group.awaitAllSavedOn("c");
     assertThat(probes).hasValue(0);
   }
 
   @Test
-  void probeIsDropped_theLeaderDoesNotWaitOutItsTimeLimit() {
+  void probeIsDropped_theLeaderSoonSendsAnother() {
     group.write("a", 1);
     group.awaitAllSavedOn("b", "c");
     AtomicInteger heartbeatsSinceDrop = new AtomicInteger(-1);
     AtomicInteger heartbeatsUntilNextProbe = new AtomicInteger(-1);
-    group.network.tamper(
-        message -> {
-          if (message instanceof RaftMessage raft && raft.getReply().hasLogEnd()) {
-            // The new leader would otherwise need no probe.
-            return raft.toBuilder().setReply(raft.getReply().toBuilder().clearLogEnd()).build();
-          }
-          AppendEntriesRequest request = request(message);
-          if (!request.getPeerId().startsWith("c") || request.getEntriesCount() > 0) {
+    group.network.tamperByRoute(
+        (route, message) -> {
+          if (route.from().equals("c")
+              && ((RaftMessage) message).getReply().getKind() == Call.Kind.VOTE) {
+            // With the vote of c, the new leader would need no probe.
+            return RaftMessage.getDefaultInstance();
+          } else if (!route.to().equals("c")) {
             return message;
           }
-          if (!request.hasData()) {
+          if (callIn(message).getKind() == Call.Kind.HEARTBEAT) {
             heartbeatsSinceDrop.updateAndGet(count -> count < 0 ? count : count + 1);
-          } else if (heartbeatsSinceDrop.compareAndSet(-1, 0)) {
+          } else if (isProbe(callIn(message)) && heartbeatsSinceDrop.compareAndSet(-1, 0)) {
             return RaftMessage.getDefaultInstance();
-          } else {
+          } else if (isProbe(callIn(message))) {
             heartbeatsUntilNextProbe.compareAndSet(-1, heartbeatsSinceDrop.get());
           }
           return message;
         });
-
     // A new leader begins with a probe.
     group.node("a").stopLeading();
-
     await().until(() -> heartbeatsUntilNextProbe.get() >= 0);
-    assertThat(heartbeatsUntilNextProbe).as("the time limit is 15 heartbeats").hasValueLessThan(10);
+    assertThat(heartbeatsUntilNextProbe).hasValueLessThan(10);
   }
 
-  /** JRaft then forgets the offer, but goes on waiting for its answer, and never makes another. */
   @Test
   void appendIsRefusedWhileAnOfferIsOnItsWay_theFollowerStillCatchesUp() {
     group.write("a", 1);
@@ -196,16 +178,14 @@ class DivergentLogTest extends GroupTestBase {
     AtomicReference<RaftMessage> firstLostAppend = new AtomicReference<>();
     AtomicBoolean isCompacted = new AtomicBoolean();
     AtomicBoolean isOffered = new AtomicBoolean();
-    group.network.tamper(
-        message -> {
+    group.network.tamperByRoute(
+        (route, message) -> {
           RaftMessage raft = (RaftMessage) message;
-          if (isOffered.get()) {
+          if (isOffered.get() || !route.to().equals("c") || !raft.hasCall()) {
             return message;
-          } else if (raft.getCall().getKind() == RaftMessage.Call.Kind.INSTALL_CHECKPOINT) {
+          } else if (raft.getCall().getKind() == Call.Kind.INSTALL_CHECKPOINT) {
             isOffered.set(true);
             refuseOnBehalfOfC(firstLostAppend.get());
-          } else if (!request(message).getPeerId().startsWith("c")) {
-            return message;
           } else if (raft.getCall().getHasEntries()) {
             firstLostAppend.compareAndSet(null, raft);
             return RaftMessage.getDefaultInstance();
@@ -216,43 +196,29 @@ class DivergentLogTest extends GroupTestBase {
           }
           return message;
         });
-
     group.writePastCheckpoints("a", 2);
     isCompacted.set(true);
-
     await().untilTrue(isOffered);
     group.awaitAllSavedOn("c");
   }
 
-  private void refuseOnBehalfOfC(RaftMessage append) {
-    AppendEntriesResponse refusal =
-        AppendEntriesResponse.newBuilder()
-            .setTerm(request(append).getTerm())
-            .setSuccess(false)
-            .setLastLogIndex(1)
-            .build();
-    RaftMessage.Builder reply = RaftMessage.newBuilder().setGroup(append.getGroup());
-    reply.getReplyBuilder().setId(append.getCall().getId()).setBody(refusal.toByteString());
-    group.network.outbox(Address.raft("c")).send(Address.raft("a"), reply.build());
+  private void refuseOnBehalfOfC(RaftMessage refused) {
+    Call call = refused.getCall();
+    Reply.Builder refusal =
+        Calls.notNow(call)
+            .setVerdict(Reply.Verdict.NO)
+            .setTerm(call.getTerm())
+            .setLogEnd(new Position(call.getTerm(), 1).toLogEnd());
+    RaftMessage reply =
+        RaftMessage.newBuilder().setGroup(refused.getGroup()).setReply(refusal).build();
+    group.network.outbox(Address.raft("c")).send(Address.raft("a"), reply);
   }
 
-  private static AppendEntriesRequest request(Message message) {
-    RaftMessage.Call call = ((RaftMessage) message).getCall();
-    try {
-      return call.getKind() == RaftMessage.Call.Kind.APPEND
-          ? AppendEntriesRequest.parseFrom(call.getBody())
-          : AppendEntriesRequest.getDefaultInstance();
-    } catch (InvalidProtocolBufferException e) {
-      throw new AssertionError(e);
-    }
+  private static boolean isProbe(Call call) {
+    return call.getKind() == Call.Kind.APPEND && !call.getHasEntries();
   }
 
-  private static AppendEntriesResponse response(Message message) {
-    try {
-      return AppendEntriesResponse.parser()
-          .parsePartialFrom(((RaftMessage) message).getReply().getBody());
-    } catch (InvalidProtocolBufferException _) {
-      return AppendEntriesResponse.getDefaultInstance();
-    }
+  private static Call callIn(Message message) {
+    return ((RaftMessage) message).getCall();
   }
 }

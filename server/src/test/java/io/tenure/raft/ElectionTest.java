@@ -85,7 +85,7 @@ class ElectionTest extends GroupTestBase {
     group.network.tamper(
         message -> {
           Call call = ((RaftMessage) message).getCall();
-          if (call.getKind() == Call.Kind.APPEND && heartbeats.size() < 10) {
+          if (call.getKind() == Call.Kind.HEARTBEAT && heartbeats.size() < 10) {
             heartbeats.add(message);
           }
           return message;
@@ -119,7 +119,7 @@ class ElectionTest extends GroupTestBase {
     group.network.listen(
         Address.raft("c"),
         (_, message) -> {
-          if (((RaftMessage) message).getCall().getKind() == Call.Kind.VOTE) {
+          if (((RaftMessage) message).getCall().getKind() == Call.Kind.PRE_VOTE) {
             runs.add(System.nanoTime());
           }
         });

@@ -3,9 +3,8 @@ package io.tenure.raft;
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.kv.Folders;
+import io.tenure.raft.log.RecordPlaces;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.RaftMessage.Call;
 import io.tenure.wire.Timeouts;
@@ -49,16 +48,16 @@ class ForgetfulPairTest {
     group.awaitAllSavedOn("b");
     await().until(() -> logBytes("a") == logBytes("b"));
     Path log = Folders.list(group.folder("a").resolve("log")).getLast();
-    long committedBytes = Files.size(log);
+    var committed = new RecordPlaces(log);
     group.network.isolate("b");
     group.notebook("a").propose(TAIL);
-    await().until(() -> Files.size(log) > committedBytes);
+    await().until(() -> logBytes("a") > committed.totalBytes());
     group.stop("a", "b");
     Folders.delete(group.folder("c").resolve("log"));
     Folders.create(group.folder("c").resolve("log"));
     Files.copy(log, group.folder("c").resolve("log").resolve(log.getFileName()));
     try (FileChannel file = FileChannel.open(log, StandardOpenOption.WRITE)) {
-      file.truncate(committedBytes);
+      file.truncate(committed.offsetFromEnd(0));
     }
     group.shrinkAfter = Duration.ofHours(1);
   }
@@ -71,9 +70,11 @@ class ForgetfulPairTest {
   @Test
   void allStart_theThirdAsksAsAPartialVoter_andPassesItsLogOn() {
     List<Call> preVotes = new CopyOnWriteArrayList<>();
-    group.network.tamper(
-        message -> {
-          if (message instanceof RaftMessage raft && isPreVoteOfTheThird(raft.getCall())) {
+    group.network.tamperByRoute(
+        (route, message) -> {
+          if (route.from().equals("c")
+              && message instanceof RaftMessage raft
+              && raft.getCall().getKind() == Call.Kind.PRE_VOTE) {
             preVotes.add(raft.getCall());
           }
           return message;
@@ -140,18 +141,6 @@ class ForgetfulPairTest {
   }
 
   private long logBytes(String node) throws IOException {
-    return Files.size(Folders.list(group.folder(node).resolve("log")).getLast());
-  }
-
-  private static boolean isPreVoteOfTheThird(Call call) {
-    try {
-      if (call.getKind() != Call.Kind.VOTE) {
-        return false;
-      }
-      RequestVoteRequest request = RequestVoteRequest.parseFrom(call.getBody());
-      return request.getPreVote() && request.getServerId().startsWith("c:");
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException(e);
-    }
+    return new RecordPlaces(Folders.list(group.folder(node).resolve("log")).getLast()).totalBytes();
   }
 }

@@ -4,7 +4,6 @@ import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.kv.Table;
-import io.tenure.raft.jraft.Internals;
 import io.tenure.raft.snapshot.SpareSpace;
 import java.io.File;
 import java.io.IOException;

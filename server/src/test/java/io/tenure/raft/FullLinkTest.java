@@ -44,7 +44,8 @@ class FullLinkTest extends GroupTestBase {
             sentBytes.addAndGet(call.getBody().size());
             return RaftMessage.getDefaultInstance();
           }
-          heartbeats.addAndGet(sentBytes.get() > 0 && !call.getBody().isEmpty() ? 1 : 0);
+          heartbeats.addAndGet(
+              sentBytes.get() > 0 && call.getKind() == RaftMessage.Call.Kind.HEARTBEAT ? 1 : 0);
           return message;
         });
 

@@ -2,8 +2,6 @@ package io.tenure.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.NodeManager;
-import com.alipay.sofa.jraft.entity.PeerId;
 import io.tenure.kv.Folders;
 import io.tenure.kv.RocksTable;
 import io.tenure.wire.Address;
@@ -37,9 +35,9 @@ final class Group implements AutoCloseable {
   private static final long CHECKPOINT_BYTES = 32 << 10;
 
   /**
-   * JRaft keeps one list of nodes for the JVM, so tests that run side by side need their own. The
-   * remainder by 3 moves the first checkpoints, so it is always the same: a makes its first after
-   * 32 lines, b after 21 and c after 11.
+   * Tests that run side by side can be told apart by it in the logs. Its remainder by 3 moves the
+   * first checkpoints, so it is always the same: a makes its first after 32 lines, b after 21 and c
+   * after 11.
    */
   final int id = GROUPS.addAndGet(3);
 
@@ -89,7 +87,7 @@ final class Group implements AutoCloseable {
     return leads("a")
         && status(node).admitted()
         && status(node).leader().equals("a")
-        && hasWritten(node, insides("a").orElseThrow().engine().raft.lastApplied())
+        && hasWritten(node, insides("a").orElseThrow().engine().lastApplied())
         && Files.notExists(folder(node).resolve("meta").resolve("founding"));
   }
 
@@ -131,9 +129,6 @@ final class Group implements AutoCloseable {
     Replicas frozen = nodes.get(node);
     Notebook notebook = notebook(node);
     frozenDisks.add(root.resolve(node));
-    // Two processes would each have a list of their own.
-    NodeManager jraft = NodeManager.getInstance();
-    jraft.remove(jraft.get("group-" + id, new PeerId(node, numbers.get(node) + 1)));
     start(placement, node, root.resolve(node + ".successor"));
     return () -> {
       stop(node);

@@ -1,7 +1,5 @@
 package io.tenure.raft;
 
-import io.tenure.raft.jraft.Internals;
-import io.tenure.raft.log.RaftLog;
 import io.tenure.raft.snapshot.CheckpointSchedule;
 import java.util.Map;
 import java.util.Optional;
@@ -17,12 +15,8 @@ record Insides(Engine engine) {
         .map(Insides::new);
   }
 
-  /** A replica may apply an entry that its peers have saved before its own log's files have it. */
   long lastWrittenIndex() {
-    RaftLog log = Internals.field(engine, "log");
-    synchronized (log) {
-      return log.getLastLogIndex();
-    }
+    return engine.raft.syncedIndex();
   }
 
   long checkpoints() {
@@ -30,7 +24,7 @@ record Insides(Engine engine) {
   }
 
   boolean isCheckpointDueOrUnderWay() {
-    CheckpointSchedule schedule = Internals.field(engine, "schedule");
+    CheckpointSchedule schedule = engine.checkpointer.schedule;
     synchronized (schedule) {
       long appliedBytes = Internals.field(schedule, "appliedBytes");
       long everyBytes = Internals.field(schedule, "everyBytes");

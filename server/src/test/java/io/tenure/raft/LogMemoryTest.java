@@ -3,18 +3,13 @@ package io.tenure.raft;
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.ReplicatorGroup;
-import com.alipay.sofa.jraft.entity.PeerId;
-import com.alipay.sofa.jraft.util.SegmentList;
-import com.alipay.sofa.jraft.util.ThreadId;
-import io.tenure.raft.jraft.Internals;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,14 +41,19 @@ class LogMemoryTest {
   void followerReturnsAfterLargeEntries_theLeaderReadsOnlyAFewAtATime() {
     group.stop("c");
     writeEntries();
-    AtomicInteger most = new AtomicInteger();
+    Engine leader = group.insides("a").orElseThrow().engine();
+    Map<String, SendBudget.Account> accounts = Internals.field(leader.links, "accounts");
+    var mostBytes = new AtomicLong();
     group.network.queueEntriesFor(Duration.ofMillis(100));
-    group.beforeApplying.put("c", _ -> most.accumulateAndGet(entriesReadForC(), Math::max));
-
+    group.network.tamper(
+        message -> {
+          mostBytes.accumulateAndGet(
+              Internals.<Long>field(accounts.get("c"), "heldBytes"), Math::max);
+          return message;
+        });
     group.start("c");
-
     group.awaitAllSavedOn("c");
-    assertThat(most.get()).isLessThanOrEqualTo(BUDGET_BYTES / ENTRY_BYTES);
+    assertThat(mostBytes.get()).isBetween((long) ENTRY_BYTES, (long) BUDGET_BYTES);
   }
 
   @Test
@@ -66,22 +66,12 @@ class LogMemoryTest {
       long lastIndex = group.insides("a").orElseThrow().lastWrittenIndex();
       await().until(() -> follower.lastWrittenIndex() >= lastIndex);
 
-      Object log = Internals.field(follower.engine().raft, "log");
-      assertThat(Internals.<SegmentList<?>>field(log, "logsInMemory").estimatedBytes())
+      assertThat(follower.engine().raft.heldBytes() + follower.engine().applier.heldBytes())
           .isLessThan(2 * BUDGET_BYTES);
     } finally {
       mayApply.complete(null);
     }
     group.awaitAllSavedOn("c");
-  }
-
-  private int entriesReadForC() {
-    Object node = Internals.field(group.insides("a").orElseThrow().engine().raft, "node");
-    ThreadId replicator =
-        Internals.<ReplicatorGroup>field(node, "replicatorGroup").getReplicator(new PeerId("c", 1));
-    return replicator == null
-        ? 0
-        : Internals.<Collection<?>>field(replicator.getData(), "inflights").size();
   }
 
   private void writeEntries() {

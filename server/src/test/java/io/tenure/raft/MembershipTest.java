@@ -3,13 +3,13 @@ package io.tenure.raft;
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.protobuf.Message;
+import io.tenure.raft.core.Calls;
+import io.tenure.raft.core.Entry;
 import io.tenure.wire.Address;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.RaftMessage.Call.Kind;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -101,7 +101,7 @@ class MembershipTest extends GroupTestBase {
 
   @Test
   void newcomerAnswersButNeverCatchesUp_theMoveCanBeCalledOffAndAnotherMade() {
-    // JRaft takes a newcomer that is within a thousand entries to have caught up.
+    // Raft takes a newcomer that is within a thousand entries to have caught up.
     while (group.status("a").appliedIndex() < 1100) {
       group.write("a", 100);
     }
@@ -220,7 +220,8 @@ class MembershipTest extends GroupTestBase {
 
   @Test
   void leaderDiesAsItRemovesAReplica_thatReplicaStillHelpsToElectAnother() {
-    group.network.tamper(message -> isForC(message) ? message : loseFinalVoters(message));
+    group.network.tamperByRoute(
+        (route, message) -> route.to().equals("c") ? message : loseFinalVoters(message));
     group.remap("a", "b", "d");
     group.start("d");
     group.tell("a", "b", "c");
@@ -258,24 +259,14 @@ class MembershipTest extends GroupTestBase {
   /** Loses the append that would end the joint configuration with d in place of c. */
   private Message loseFinalVoters(Message message) {
     boolean isFinal =
-        appendIn(message).getEntriesList().stream()
-            .anyMatch(it -> it.getOldPeersCount() == 0 && it.getPeersList().contains("d:2"));
+        message instanceof RaftMessage raft
+            && raft.hasCall()
+            && Calls.check(raft.getCall()).entries().stream()
+                .filter(Entry::namesVoters)
+                .map(Entry::voters)
+                .anyMatch(it -> !it.areChanging() && it.include(new ReplicaId("d", 1)));
     finalVotersLost.addAndGet(isFinal ? 1 : 0);
     return isFinal ? RaftMessage.getDefaultInstance() : message;
-  }
-
-  private static boolean isForC(Message message) {
-    return appendIn(message).getPeerId().equals("c:1");
-  }
-
-  private static AppendEntriesRequest appendIn(Message message) {
-    try {
-      return message instanceof RaftMessage raft && raft.getCall().getKind() == Kind.APPEND
-          ? AppendEntriesRequest.parseFrom(raft.getCall().getBody())
-          : AppendEntriesRequest.getDefaultInstance();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private void awaitVoters(String leader, String... voters) {

@@ -11,16 +11,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 
 /** Delivers messages in memory, in order, with delays. A cut link loses them without a word. */
 final class Network implements AutoCloseable {
+  /** The nodes that a message goes between. */
+  record Route(String from, String to) {}
+
   private final ThreadLoop wire = new ThreadLoop("network");
   private final Map<Address, Receiver> receivers = new ConcurrentHashMap<>();
   private final Map<List<String>, Long> delaysNanos = new ConcurrentHashMap<>();
   private final Set<List<String>> cuts = ConcurrentHashMap.newKeySet();
   private final Set<String> isolated = ConcurrentHashMap.newKeySet();
-  private volatile UnaryOperator<Message> tampering = UnaryOperator.identity();
+  private volatile BiFunction<Route, Message, Message> tampering = (_, message) -> message;
 
   private volatile long logQueueNanos;
 
@@ -67,6 +71,10 @@ final class Network implements AutoCloseable {
   }
 
   void tamper(UnaryOperator<Message> tampering) {
+    tamperByRoute((_, message) -> tampering.apply(message));
+  }
+
+  void tamperByRoute(BiFunction<Route, Message, Message> tampering) {
     this.tampering = tampering;
   }
 
@@ -78,7 +86,7 @@ final class Network implements AutoCloseable {
   private void deliver(Address from, Address to, Message message) {
     Receiver receiver = receivers.get(to);
     if (receiver != null) {
-      receiver.receive(from, tampering.apply(message));
+      receiver.receive(from, tampering.apply(new Route(from.node(), to.node()), message));
     }
   }
 }

@@ -65,7 +65,7 @@ class PartialVotersCheckpointTest extends GroupTestBase {
   }
 
   private Message notePreVote(Message message) {
-    if (message instanceof RaftMessage raft && raft.getCall().getKind() == Call.Kind.VOTE) {
+    if (message instanceof RaftMessage raft && raft.getCall().getKind() == Call.Kind.PRE_VOTE) {
       preVotes.add(raft.getCall());
     }
     return message;

@@ -2,24 +2,35 @@ package io.tenure.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.Status;
-import com.alipay.sofa.jraft.entity.Task;
 import com.google.protobuf.ByteString;
-import io.tenure.raft.jraft.PeerClocks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ProposalsTest {
   private static final ByteString LARGE = ByteString.copyFrom(new byte[600_000]);
 
-  private final List<Task> proposed = new ArrayList<>();
+  /** The term of each entry that Raft has been given. Its index is its place here, from 1. */
+  private final List<Long> proposed = new ArrayList<>();
+
   private long nowNanos;
   private final SharedRoom room = new SharedRoom(2 * Proposals.MOST_BYTES);
-  private final Proposals proposals =
-      new Proposals(proposed::add, () -> nowNanos, new PeerClocks(), room);
+  private final Proposals proposals = newProposals();
+
+  private Proposals newProposals() {
+    var made = new AtomicReference<Proposals>();
+    made.set(
+        new Proposals(() -> made.get().passTo(this::take), () -> nowNanos, new PeerClocks(), room));
+    return made.get();
+  }
+
+  private long take(long term, ByteString entry) {
+    proposed.add(term);
+    return proposed.size();
+  }
 
   @Test
   void tooManyBytesAreUnapplied_proposalsAreDropped_untilOneIsApplied() {
@@ -28,9 +39,9 @@ class ProposalsTest {
     for (int i = 0; i < 3; i++) {
       proposals.propose(half);
     }
-    assertThat(proposed).extracting(Task::getExpectedTerm).containsExactly(7L, 7L);
+    assertThat(proposed).containsExactly(7L, 7L);
 
-    proposed.getFirst().getDone().run(Status.OK());
+    proposals.applied(1);
     proposals.propose(half);
 
     assertThat(proposed).hasSize(3);
@@ -55,9 +66,8 @@ class ProposalsTest {
     propose(LARGE, 1);
     assertThat(proposed).hasSize(10);
 
-    while (!proposed.isEmpty()) {
-      proposed.removeFirst().getDone().run(Status.OK());
-    }
+    proposals.applied(10);
+    proposed.clear();
     propose(LARGE, 10);
     assertThat(proposed).hasSize(10);
   }
@@ -73,6 +83,19 @@ class ProposalsTest {
     assertThat(proposed).hasSize(11);
   }
 
+  @Test
+  void aHandOverFails_itsEntriesStillCount_butThoseOfAnEarlierTermDoNot() {
+    proposals.open(1);
+    propose(ByteString.EMPTY, Proposals.MOST_ENTRIES);
+    proposals.shut(1);
+    proposals.open(1);
+    propose(ByteString.EMPTY, 1);
+    assertThat(proposed).hasSize(Proposals.MOST_ENTRIES);
+    proposals.open(3);
+    propose(ByteString.EMPTY, 1);
+    assertThat(proposed).endsWith(3L);
+  }
+
   private void propose(ByteString entry, int times) {
     for (int i = 0; i < times; i++) {
       proposals.propose(entry);
@@ -81,10 +104,7 @@ class ProposalsTest {
 
   @Test
   void manyGroupsProposeLargeEntries_togetherTheyStayWithinTheNodesRoom_andSmallOnesStillPass() {
-    List<Proposals> groups =
-        Stream.generate(() -> new Proposals(proposed::add, () -> nowNanos, new PeerClocks(), room))
-            .limit(20)
-            .toList();
+    List<Proposals> groups = Stream.generate(this::newProposals).limit(20).toList();
     ByteString large = ByteString.copyFrom(new byte[15 << 20]);
     groups.forEach(group -> group.open(1));
 

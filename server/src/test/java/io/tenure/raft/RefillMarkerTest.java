@@ -22,7 +22,7 @@ class RefillMarkerTest {
   void letIn() throws IOException {
     Files.createDirectory(folder.resolve("meta"));
     var marker = new RefillMarker(folder, Position.EMPTY);
-    marker.update(/* isOver= */ false, Position.EMPTY, 0);
+    marker.update(/* isOver= */ false, Position.EMPTY, 0, true);
     marker.noteFloor(FLOOR);
   }
 

@@ -1,12 +1,7 @@
 package io.tenure.raft;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
-import io.tenure.loop.Loop;
-import io.tenure.raft.jraft.Internals;
 import io.tenure.wire.RaftMessage;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,7 +14,8 @@ class SlowVoteTest extends GroupTestBase {
   void everyVoteTakesLongerThanTheElectionTimeOut_aLeaderIsElected(int savingMillis) {
     group.write("a", 1);
     group.awaitAllSavedOn("b", "c");
-    group.network.tamper(message -> holdUpVoter(message, Duration.ofMillis(savingMillis)));
+    group.network.tamperByRoute(
+        (route, message) -> holdUpVoter(route.to(), message, Duration.ofMillis(savingMillis)));
 
     group.stop("a");
 
@@ -27,15 +23,14 @@ class SlowVoteTest extends GroupTestBase {
     group.network.tamper(message -> message);
   }
 
-  private Message holdUpVoter(Message message, Duration saving) {
+  private Message holdUpVoter(String node, Message message, Duration saving) {
     if (message instanceof RaftMessage raft
         && raft.getCall().getKind() == RaftMessage.Call.Kind.VOTE) {
-      RequestVoteRequest request = parse(raft.getCall());
-      Replicas voter = group.node(request.getPeerId().substring(0, 1));
-      if (!request.getPreVote() && voter != null) {
+      Replicas voter = group.node(node);
+      if (voter != null) {
         Map<Integer, Replica> replicas = Internals.field(voter, "replicas");
-        Loop loop = Internals.field(replicas.get(group.id), "loop");
-        loop.execute(() -> save(saving));
+        ReplicaLoop loop = Internals.field(replicas.get(group.id), "loop");
+        loop.executeAside(() -> save(saving));
       }
     }
     return message;
@@ -46,14 +41,6 @@ class SlowVoteTest extends GroupTestBase {
       Thread.sleep(time);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-    }
-  }
-
-  private static RequestVoteRequest parse(RaftMessage.Call call) {
-    try {
-      return RequestVoteRequest.parseFrom(call.getBody());
-    } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException(e);
     }
   }
 }

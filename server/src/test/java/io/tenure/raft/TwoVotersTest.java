@@ -3,7 +3,6 @@ package io.tenure.raft;
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.protobuf.Message;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.RaftMessage.Call;
@@ -259,7 +258,8 @@ class TwoVotersTest {
   void theLostVoterHasSentTheThirdMoreThanTheSurvivor_theyGoOnOnlyAtAnOperatorsWord() {
     loseC();
     group.awaitAllSavedOn("b");
-    group.network.tamper(message -> withoutEntriesFor("b", message));
+    group.network.tamperByRoute(
+        (route, message) -> route.to().equals("b") ? withoutEntries(message) : message);
     group.start("c");
     long shared = group.insides("b").orElseThrow().lastWrittenIndex();
     await()
@@ -275,19 +275,13 @@ class TwoVotersTest {
     group.awaitAllSavedOn("b", "c");
   }
 
-  /** Spoils the checksum of each call that would give the node an entry. */
-  private static Message withoutEntriesFor(String node, Message message) {
-    if (!(message instanceof RaftMessage raft) || raft.getCall().getKind() != Call.Kind.APPEND) {
-      return message;
-    }
-    try {
-      var append = AppendEntriesRequest.parseFrom(raft.getCall().getBody());
-      return append.getEntriesCount() > 0 && append.getPeerId().startsWith(node + ":")
-          ? raft.toBuilder().setCall(raft.getCall().toBuilder().clearChecksum()).build()
-          : message;
-    } catch (IOException e) {
-      throw new AssertionError(e);
-    }
+  /** Spoils the checksum of a call that has entries. */
+  private static Message withoutEntries(Message message) {
+    return message instanceof RaftMessage raft
+            && raft.getCall().getKind() == Call.Kind.APPEND
+            && !raft.getCall().getBody().isEmpty()
+        ? raft.toBuilder().setCall(raft.getCall().toBuilder().clearChecksum()).build()
+        : message;
   }
 
   /** Leaves a write that only a and b have. */

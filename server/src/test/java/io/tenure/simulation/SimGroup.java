@@ -16,7 +16,8 @@ import java.util.function.ObjLongConsumer;
 
 /**
  * What Raft gives, without Raft: one agreed log, which replicas apply late; proposals that are
- * dropped; and leaders that go on believing in themselves after they have been replaced.
+ * dropped; and leaders that go on believing in themselves after they have been replaced. In a world
+ * that {@link World#runsRaft}, a {@link RaftGroup} does all that instead.
  */
 final class SimGroup {
   private record Proposal(ByteString entry, long proposedNanos, long dueNanos) {}
@@ -40,6 +41,10 @@ final class SimGroup {
   private final List<Proposal> committed = new ArrayList<>();
   private final ArrayDeque<Proposal> proposed = new ArrayDeque<>();
   private final SplittableRandom overlaps;
+
+  /** Null unless the real Raft keeps the log. */
+  private final RaftGroup raft;
+
   private SimNode leader;
   private long term;
   private long electionNanos;
@@ -69,13 +74,20 @@ final class SimGroup {
     this.voters = members;
     this.overlaps = new SplittableRandom(world.seed + id);
     members.forEach(member -> replicas.put(member, new Replica()));
-    world.after(0, this::tick);
+    this.raft = world.runsRaft ? new RaftGroup(world, network, id, members, onCommit) : null;
+    if (raft == null) {
+      world.after(0, this::tick);
+    }
   }
 
   /** It hears of what has committed, up to a second late, and has no other part. */
   void addLearner(SimNode node) {
     replicas.put(node, new Replica());
-    teach(node);
+    if (raft == null) {
+      teach(node);
+    } else {
+      raft.learners.add(RaftGroup.idOf(node));
+    }
   }
 
   private void teach(SimNode learner) {
@@ -98,16 +110,20 @@ final class SimGroup {
     }
     Address address = Address.replica(node.id(), id);
     replica.knownTerm = 0;
+    RaftReplica real = raft == null ? null : raft.boot(node);
     replica.machine =
         machines.create(
             new Machine.Parts(
                 id,
                 node.id(),
                 replica.table,
-                logOf(node, replica),
+                real == null ? logOf(node, replica) : real,
                 node.loop(),
                 network.outbox(address)));
     node.mailboxes.put(address.mailbox(), replica.machine);
+    if (real != null) {
+      real.start(replica.machine, replica.table);
+    }
   }
 
   /** Takes every replica back to this index of the log. They must all be dead. */
@@ -124,6 +140,11 @@ final class SimGroup {
 
   SimNode leader() {
     return leader;
+  }
+
+  /** In how many terms a leader of the real Raft has served. */
+  int termsLedWithRaft() {
+    return raft == null ? 0 : raft.termsLed();
   }
 
   /** How many reads saw a later commit than the one at which they were asked for. */
@@ -208,6 +229,10 @@ final class SimGroup {
 
   /** Some of what the old leader had proposed survives it. */
   void elect() {
+    if (raft != null) {
+      raft.elect();
+      return;
+    }
     List<SimNode> able = voters.stream().filter(this::canLead).toList();
     if (able.isEmpty()) {
       return;

@@ -59,10 +59,11 @@ public final class Simulation {
   /** Null if no object moves. */
   private final Mover mover;
 
-  private Simulation(long seed) {
+  private Simulation(long seed, boolean runsRaft) {
     hasRaces = seed >= FIRST_SEED_WITH_RACES;
     isShortOfMemory = seed >= FIRST_SEED_SHORT_OF_MEMORY && !hasRaces;
     world = new World(seed);
+    world.runsRaft = runsRaft;
     weather = Weather.draw(world);
     cluster = new SimCluster(world, weather, seed >= FIRST_SEED_WITH_LOOPS ? 3 : 1);
     if (seed >= FIRST_SEED_WITH_LANES) {
@@ -88,7 +89,12 @@ public final class Simulation {
 
   /** Throws an AssertionError whose message starts with the promise that was broken. */
   public static Object run(long seed) {
-    var simulation = new Simulation(seed);
+    return run(seed, /* runsRaft= */ false);
+  }
+
+  /** The same, where each group's log may be kept by the real Raft. */
+  static Summary run(long seed, boolean runsRaft) {
+    var simulation = new Simulation(seed, runsRaft);
     try {
       return simulation.play();
     } catch (AssertionError | RuntimeException failure) {
@@ -215,6 +221,9 @@ public final class Simulation {
         "sockets ahead", (double) clients.sockets.stream().filter(SimSocket::wasAhead).count());
     counts.put(
         "overtaken reads", cluster.groups.stream().mapToDouble(SimGroup::overtakenReads).sum());
+    counts.put(
+        "terms led with Raft",
+        cluster.groups.stream().mapToDouble(SimGroup::termsLedWithRaft).sum());
     return counts;
   }
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -132,11 +133,37 @@ class SimulationTest {
         List.of("moved"), LongStream.range(first, first + Long.getLong("seeds", 3000) / 50));
   }
 
+  /** With {@code -Dseed=N}, it replays that seed on the real Raft. */
+  @Test
+  void withTheRealRaft_everyPromiseHolds() {
+    if (Long.getLong("seed") != null) {
+      Simulation.run(Long.getLong("seed"), /* runsRaft= */ true);
+      return;
+    }
+    long count = Long.getLong("seeds", 3000) / 30;
+    LongStream seeds =
+        LongStream.of(
+                1, 1 + count, Simulation.FIRST_SEED_WITH_RESTARTS, Simulation.FIRST_SEED_WITH_MOVES)
+            .flatMap(first -> LongStream.range(first, first + count));
+    // Recovery can be judged only while a fault lasts, which it does in a quarter of the seeds.
+    LongStream lasting =
+        LongStream.range(1 + 2 * count, 1 + 7 * count)
+            .filter(seed -> Weather.draw(new World(seed)).hasLastingFaults());
+    assertTakes(
+        List.of("terms led with Raft", "tenure.host.tenancies.lost", "moved", RecoveryWatch.JUDGED),
+        LongStream.of(LongStream.concat(seeds, lasting).toArray()),
+        seed -> Simulation.run(seed, /* runsRaft= */ true));
+  }
+
   private static void assertTakes(List<String> rarePaths, LongStream seeds) {
+    assertTakes(rarePaths, seeds, seed -> (Simulation.Summary) Simulation.run(seed));
+  }
+
+  private static void assertTakes(
+      List<String> rarePaths, LongStream seeds, LongFunction<Simulation.Summary> play) {
     Map<String, Double> totals = new ConcurrentSkipListMap<>();
 
-    Stream<Simulation.Summary> runs =
-        seeds.parallel().mapToObj(seed -> (Simulation.Summary) Simulation.run(seed));
+    Stream<Simulation.Summary> runs = seeds.parallel().mapToObj(play);
     Consumer<Simulation.Summary> add =
         run -> run.counts().forEach((path, count) -> totals.merge(path, count, Double::sum));
 

@@ -16,6 +16,9 @@ final class World {
   /** When the latest fault began. */
   long faultNanos;
 
+  /** Whether groups that are made from now on keep their logs with the real Raft. */
+  boolean runsRaft;
+
   private final ManualLoop time = new ManualLoop();
   private long steps;
   private long serial;

@@ -11,7 +11,7 @@ import java.util.Set;
 
 /**
  * A replica as the leader of one term. Besides Raft's own rules it keeps the second and third of
- * {@link io.tenure.raft.election.JointConsensus}.
+ * {@link VoterChange}.
  */
 final class Leading {
   /** A peer that is told to stand once it has saved the log up to this index. */

@@ -79,11 +79,12 @@ final class Roles {
       refuse(sender, call);
       return false;
     }
-    if (call.getTerm() > ballot.term() || following == null) {
+    if (call.getTerm() > ballot.term() || !isFollower()) {
       stepDown(call.getTerm());
+    }
+    if (following == null) {
       following = new Following(seat, sender);
     }
-    preVotes = null;
     return true;
   }
 
@@ -101,7 +102,7 @@ final class Roles {
             && call.getTerm() >= ballot.term()
             && isUpToDate(checked.previous());
     if (isGranted && call.getFromPartialVoter() && call.getTerm() > ballot.term()) {
-      stepDown(call.getTerm()); // See JointConsensus.
+      stepDown(call.getTerm()); // See VoterChange.
     }
     return answer(candidate, call, isGranted);
   }
@@ -187,10 +188,14 @@ final class Roles {
 
   private void leadIfElected(long nowNanos) {
     if (election.isWon()) {
-      leading = new Leading(seat, election, nowNanos);
-      election = null;
-      preVotes = null;
+      lead(nowNanos);
     }
+  }
+
+  private void lead(long nowNanos) {
+    leading = new Leading(seat, election, nowNanos);
+    election = null;
+    preVotes = null;
   }
 
   void beat(long nowNanos) {

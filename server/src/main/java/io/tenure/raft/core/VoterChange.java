@@ -7,6 +7,23 @@ import java.util.List;
  * A change of voters that a leader is carrying out. Newcomers catch up first; then old and new
  * voters decide jointly; then the new alone. The joint stage is not skipped when only one voter
  * comes or goes, because the restart gate relies on it.
+ *
+ * <p>Meanwhile, the replica that is leaving and the one that is arriving are each in only one of
+ * the two sets. We call them <em>partial voters</em>. A restart gate may open without hearing from
+ * a partial voter, which could still be counting a vote or an acknowledgement from the restarted
+ * replica's former life. Yet a partial voter must be able to win an election, because it may hold
+ * committed entries that the only other survivor lacks. {@code testing/models/joint.pml} has a
+ * counterexample for each of these rules:
+ *
+ * <ol>
+ *   <li>A partial voter stands only after a pre-vote, and whoever grants that pre-vote moves to the
+ *       candidate's term at once. Every later gate then hears of the term, and fences it.
+ *   <li>A partial voter that leads commits nothing. It passes its log on to a replica that is in
+ *       both sets, and steps down.
+ *   <li>A replica is sent the entry that leaves it out of the voters only once that entry is
+ *       committed. It could not stand with that entry in its log, and it would refuse its vote to
+ *       every shorter log, although the others may still need it.
+ * </ol>
  */
 final class VoterChange {
   /** A newcomer that lacks no more entries than this has caught up. */

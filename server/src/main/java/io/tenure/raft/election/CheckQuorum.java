@@ -5,9 +5,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Whether a leader still hears from a quorum. JRaft counts from when the last answered request was
- * sent, as a lease must, and so deposes a leader whose queues are merely long. We hold no lease,
- * and count from when the answer came.
+ * Whether a leader still hears from a quorum. It counts from when an answer came. To count from
+ * when the request was sent, as a lease must, would depose a leader whose queues are merely long.
  *
  * <p>Only speed depends on this, never safety. It reads no clock.
  */

@@ -1,8 +1,9 @@
 package io.tenure.raft.election;
 
-import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import io.tenure.raft.core.Entry;
+import io.tenure.raft.core.Position;
 import io.tenure.wire.Terms;
+import java.util.List;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -59,21 +60,20 @@ public final class CommittedEntries {
   }
 
   /**
-   * Whether this request of the present leader contradicts a committed entry.
+   * Whether the present leader's entries, or the one before them, contradict a committed entry.
    *
    * @param committedIndex up to which this replica's log is known to be committed
    */
-  public boolean areContradictedBy(AppendEntriesRequest request, long committedIndex) {
-    long index = request.getPrevLogIndex();
-    boolean isContradicted = areContradictedBy(index, request.getPrevLogTerm(), committedIndex);
-    for (EntryMeta entry : request.getEntriesList()) {
-      isContradicted |= areContradictedBy(++index, entry.getTerm(), committedIndex);
+  public boolean areContradictedBy(Position previous, List<Entry> entries, long committedIndex) {
+    boolean isContradicted = areContradictedBy(previous.index(), previous.term(), committedIndex);
+    for (Entry entry : entries) {
+      isContradicted |= areContradictedBy(entry.index(), entry.term(), committedIndex);
     }
     return isContradicted;
   }
 
   /** Whether an entry of the present leader's, with this index and term, does. */
-  public boolean areContradictedBy(long index, long term, long committedIndex) {
+  private boolean areContradictedBy(long index, long term, long committedIndex) {
     if (saved.rulesOut(index, term) || applied.rulesOut(index, term)) {
       return true;
     } else if (index > committedIndex || term == 0) {

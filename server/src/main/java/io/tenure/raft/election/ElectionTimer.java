@@ -83,10 +83,10 @@ public final class ElectionTimer {
   }
 
   /**
-   * The last rank is that of {@linkplain JointConsensus partial voters}. Two that have missed the
-   * end of their change raise each other's terms as they ask, and so depose each leader that calls
-   * them. So each rests for a third of the time, which is long enough for an election to overtake
-   * them.
+   * The last rank is that of partial voters, which are in only one of two sets. Two that have
+   * missed the end of their change raise each other's terms as they ask, and so depose each leader
+   * that calls them. So each rests for a third of the time, which is long enough for an election to
+   * overtake them.
    */
   private boolean isResting(int ownRank, long nowNanos) {
     return ownRank == LAST_RANK

@@ -16,10 +16,10 @@ import java.util.stream.Stream;
  * three. Neither of the two is a witness then, and their disks may be old or empty. Their gates
  * then take its log for their floor, and only it can supply that.
  *
- * <p>So it stands as if the group were still dropping it. That makes it a partial voter, in the
- * sense of {@link JointConsensus}: it needs the votes of two voters, commits nothing, and steps
- * down once it has passed its log on. Every quorum still needs a majority of the same voters, so it
- * does not matter whom the map wants meanwhile. It does no I/O and reads no clock.
+ * <p>So it stands as if the group were still dropping it. That makes it a partial voter: it needs
+ * the votes of two voters, commits nothing, and steps down once it has passed its log on. Every
+ * quorum still needs a majority of the same voters, so it does not matter whom the map wants
+ * meanwhile. It does no I/O and reads no clock.
  */
 public final class ForgetfulPair {
   private static final int QUORUM = 2;

@@ -1,7 +1,8 @@
 package io.tenure.raft.election;
 
 /**
- * Makes two {@linkplain JointConsensus partial voters} take turns at being elected.
+ * Makes two partial voters take turns at being elected. Each is in only one of the two sets of a
+ * change of voters.
  *
  * <p>A pre-vote that is granted to a partial voter raises the term. So two that ask at once spoil
  * each other's elections, and holding back for one round trip is not enough. The one with the lower

@@ -5,7 +5,6 @@ import io.tenure.raft.log.Stretch.Part;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 
 /** Makes a sound log out of one {@link Stretch} of a closed replica's log. */
 public final class LogRepair {
@@ -17,9 +16,9 @@ public final class LogRepair {
   public static void keepOnlyTheEnd(LogSurvey survey, Path folder) throws IOException {
     Path copy = folder.resolve("part.next");
     for (Part part : survey.end().parts) {
-      if (!isWholeFile(part)) {
+      if (part.start().offset() > 0 || part.endsBadly()) {
         copy(part, copy);
-        Folders.rename(copy, Segments.fileIn(folder, part.firstIndex()));
+        Folders.rename(copy, Segments.fileIn(folder, part.start().index()));
       }
     }
     for (Path file : LogSurvey.filesIn(folder)) {
@@ -33,17 +32,14 @@ public final class LogRepair {
   /** Fills an empty folder with a log of just these entries, and leaves their own log as it is. */
   public static void copyTo(Path folder, Stretch stretch) throws IOException {
     for (Part part : stretch.parts) {
-      copy(part, Segments.fileIn(folder, part.firstIndex()));
+      copy(part, Segments.fileIn(folder, part.start().index()));
     }
     Folders.sync(folder);
   }
 
-  private static boolean isWholeFile(Part part) throws IOException {
-    return part.startOffset() == 0 && part.endOffset() == Files.size(part.file());
-  }
-
   private static void copy(Part part, Path to) throws IOException {
-    byte[] file = Files.readAllBytes(part.file());
-    Folders.sync(Files.write(to, Arrays.copyOfRange(file, part.startOffset(), part.endOffset())));
+    try (Segment segment = Segment.of(part)) {
+      segment.copyTo(to);
+    }
   }
 }

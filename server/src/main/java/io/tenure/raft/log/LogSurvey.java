@@ -1,7 +1,7 @@
 package io.tenure.raft.log;
 
 import io.tenure.kv.Folders;
-import io.tenure.raft.log.LogRecords.Found;
+import io.tenure.raft.log.RecordScan.Start;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,18 +22,15 @@ public record LogSurvey(List<Stretch> stretches, boolean endsBadly) {
     List<Stretch> stretches = new ArrayList<>();
     boolean endsBadly = false;
     for (Path file : filesIn(folder)) {
-      Optional<Found> next = Optional.of(new Found(0, Segments.firstIndexOf(file).orElseThrow()));
+      Optional<Start> next = Optional.of(Start.ofFile(Segments.firstIndexOf(file).orElseThrow()));
       while (next.isPresent()) {
         if (stretches.isEmpty() || stretches.getLast().lastIndex() + 1 != next.get().index()) {
           stretches.add(new Stretch(next.get().index()));
         }
-        Stretch stretch = stretches.getLast();
-        int endOffset = stretch.extend(file, next.get().offset());
-        endsBadly = endOffset < Files.size(file);
-        next =
-            endsBadly
-                ? LogRecords.findAfter(stretch.lastIndex() + 1, Files.readAllBytes(file), endOffset)
-                : Optional.empty();
+        try (var scan = new RecordScan(file, next.get())) {
+          endsBadly = stretches.getLast().extend(file, next.get(), scan).endsBadly();
+          next = endsBadly ? scan.findLater() : Optional.empty();
+        }
       }
     }
     return new LogSurvey(stretches.isEmpty() ? List.of(new Stretch(1)) : stretches, endsBadly);

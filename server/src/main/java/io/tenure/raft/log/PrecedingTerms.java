@@ -1,7 +1,7 @@
 package io.tenure.raft.log;
 
-import com.alipay.sofa.jraft.entity.LogId;
 import io.tenure.kv.Folders;
+import io.tenure.raft.core.Entry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,11 +36,11 @@ public record PrecedingTerms(Path folder) {
       this.lastTerm = precedingTerm;
     }
 
-    void add(LogId entry) {
-      if (lastTerm > 0 && lastTerm < entry.getTerm()) {
-        notes.add(new Note(entry.getIndex(), entry.getTerm(), lastTerm));
+    void add(Entry entry) {
+      if (lastTerm > 0 && lastTerm < entry.term()) {
+        notes.add(new Note(entry.index(), entry.term(), lastTerm));
       }
-      lastTerm = entry.getTerm();
+      lastTerm = entry.term();
     }
   }
 

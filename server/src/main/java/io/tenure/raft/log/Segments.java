@@ -1,8 +1,8 @@
 package io.tenure.raft.log;
 
-import com.alipay.sofa.jraft.entity.LogEntry;
 import io.tenure.kv.DiskException;
 import io.tenure.kv.Folders;
+import io.tenure.raft.core.Entry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -26,25 +25,25 @@ import org.slf4j.LoggerFactory;
  * next. So whenever the power fails, the entries on disk are consecutive, and only the newest file
  * can be torn. Anything else is damage.
  *
- * <p>One thread changes the log. Any other may read it, or delete from its old end.
+ * <p>One thread changes the new end, and only while no write is under way. Any other may read, or
+ * work on the older files.
  */
 final class Segments implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Segments.class);
   private static final Pattern NAME = Pattern.compile("(0\\d{19})\\.log");
-
-  private static final int FILES_PER_DOUBLING = 64;
-  private static final int MOST_DOUBLINGS = 20;
-  private static final long MOST_GROWN_BYTES = 1 << 20;
+  private static final int LEAST_WASTED_BYTES = 1 << 20;
 
   private final Path folder;
-  private final long segmentBytes;
+  private final SpareFiles spares;
   private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
   private boolean closed;
-  private volatile boolean endsNewest;
 
-  Segments(Path folder, long segmentBytes) {
+  /** The entries before this one are not needed. */
+  private volatile long neededIndex;
+
+  Segments(Path folder, SpareFiles spares) {
     this.folder = folder;
-    this.segmentBytes = segmentBytes;
+    this.spares = spares;
   }
 
   static Path fileIn(Path folder, long firstIndex) {
@@ -59,43 +58,37 @@ final class Segments implements Closeable {
   }
 
   /**
-   * Shows every entry to the caller, oldest first, and cuts a torn tail off. Close this even if it
-   * throws.
+   * Shows every entry to the caller, oldest first, and cuts off whatever follows the last. Close
+   * this even if it throws.
    *
    * @param committedIndex a bad record up to this one is damage, and not a torn tail
    */
-  void load(long committedIndex, Consumer<LogEntry> each) throws IOException {
+  void load(long committedIndex, Consumer<Entry> each) throws IOException {
     Folders.create(folder);
-    for (Path path : Folders.list(folder)) {
-      OptionalLong named = firstIndexOf(path);
-      if (named.isPresent()) {
-        if (!segments.isEmpty() && nextIndex() != named.getAsLong()) {
-          throw damageAtTheEnd();
-        }
-        open(named.getAsLong()).load(each);
+    spares.deleteAll();
+    List<Path> files = LogSurvey.filesIn(folder);
+    boolean endsBadly = false;
+    for (Path path : files) {
+      long firstIndex = firstIndexOf(path).orElseThrow();
+      if (!segments.isEmpty() && nextIndex() != firstIndex) {
+        throw damageAtTheEnd();
+      }
+      try (var scan = new RecordScan(path, RecordScan.Start.ofFile(firstIndex))) {
+        open(firstIndex).load(scan, each);
+        endsBadly = path.equals(files.getLast()) && scan.endsBadly();
       }
     }
     if (segments.isEmpty()) {
-      open(1);
+      begin(1);
     }
-    long unsoundBytes = Files.size(newest().path) - newest().sizeBytes();
-    if (unsoundBytes > 0 && nextIndex() <= committedIndex) {
+    if (endsBadly && nextIndex() <= committedIndex) {
       throw damageAtTheEnd();
-    } else if (unsoundBytes > 0) {
-      LOG.warn("Dropping {} torn or damaged bytes at the end of {}", unsoundBytes, newest().path);
+    } else if (endsBadly) {
+      LOG.warn("Dropping torn or damaged bytes after entry {} in {}", nextIndex() - 1, folder);
     }
     // The last process may have died before it synced these, and we are about to vouch for them.
-    newest().truncateFrom(nextIndex());
+    newest().cutTo(endsBadly ? newest().endOffset() : newest().usedBytes());
     Folders.sync(folder);
-  }
-
-  /** Takes in just these entries, to be read. Close this even if it throws. */
-  void loadToRead(Stretch stretch) throws IOException {
-    for (Stretch.Part part : stretch.parts) {
-      Segment segment = Segment.toRead(part.file(), part.firstIndex(), part.startOffset());
-      segments.put(part.firstIndex(), segment);
-      segment.load(_ -> {});
-    }
   }
 
   private DiskException damageAtTheEnd() {
@@ -103,116 +96,138 @@ final class Segments implements Closeable {
         "entry %d in %s is missing, or does not match its checksum".formatted(nextIndex(), folder));
   }
 
-  /**
-   * Makes sure that all that was loaded is on the disk. Only the newest file can have {@link
-   * UnsyncedPages}, since the next is begun only once every sync has succeeded.
-   */
-  void saveAgain() throws IOException {
-    UnsyncedPages.writeAgain(newest().path);
-    newest().truncateFrom(nextIndex());
-  }
-
   long firstIndex() {
     return segments.firstKey();
-  }
-
-  /** Where each file begins. */
-  Set<Long> firstIndexes() {
-    return segments.keySet();
   }
 
   long nextIndex() {
     return newest().nextIndex();
   }
 
-  /** Null unless there is such an entry, and it is large. */
-  Segment.Large largeAt(long index) {
+  int count() {
+    return segments.size();
+  }
+
+  Segment newest() {
+    return segments.lastEntry().getValue();
+  }
+
+  List<Segment> older() {
+    return List.copyOf(segments.headMap(segments.lastKey()).values());
+  }
+
+  /** The only one that can have this entry, or null. */
+  Segment holderOf(long index) {
     Map.Entry<Long, Segment> holder = segments.floorEntry(index);
-    return holder == null ? null : holder.getValue().largeAt(index);
+    return holder == null ? null : holder.getValue();
   }
 
-  /** Null if there is no such entry. */
-  LogEntry read(long index) throws IOException {
-    Map.Entry<Long, Segment> holder = segments.floorEntry(index);
-    return holder == null ? null : holder.getValue().read(index);
-  }
-
-  void append(List<LogEntry> entries, GroupCommit syncs) throws IOException {
-    long index = entries.getFirst().getId().getIndex();
-    if (index != nextIndex()) {
-      throw new IOException("entry %d came in place of %d".formatted(index, nextIndex()));
+  /** Adds an empty segment. Returns whether its file is a reused one. */
+  boolean begin(long firstIndex) throws IOException {
+    Path path = fileIn(folder, firstIndex);
+    boolean isReused = spares.tryToMoveTo(path, firstIndex);
+    if (!isReused) {
+      Files.createFile(path);
+      Folders.sync(folder);
     }
-    boolean isFull =
-        newest().sizeBytes() >= fullBytes() || (endsNewest && index > newest().firstIndex);
-    if (isFull && syncs.awaitAll()) {
-      endsNewest = false;
-      begin(index);
-    }
-    newest().append(entries, syncs);
-  }
-
-  void endNewestSoon() {
-    endsNewest = true;
-  }
-
-  /**
-   * The size at which the newest file is full. Every file is held open, and a log that is kept for
-   * a follower can be far longer than usual. So small files grow as they become many.
-   */
-  private long fullBytes() {
-    if (segmentBytes >= MOST_GROWN_BYTES) {
-      return segmentBytes;
-    }
-    int doublings = Math.min(segments.size() / FILES_PER_DOUBLING, MOST_DOUBLINGS);
-    return Math.min(segmentBytes << doublings, MOST_GROWN_BYTES);
+    open(firstIndex);
+    return isReused;
   }
 
   synchronized void truncateFrom(long index) throws IOException {
     while (segments.size() > 1 && segments.lastKey() > index) {
       delete(newest());
     }
-    newest().truncateFrom(index);
+    // To cut a file within a block writes that block again.
+    if (!newest().forgetFrom(index)) {
+      newest().cutTo(newest().usedBytes());
+    } else if (!tryToPack(newest())) {
+      newest().cutTo(newest().endOffset());
+    }
   }
 
   /** Leaves an empty log, whose first entry will have this index. */
   synchronized void restartAt(long index) throws IOException {
+    neededIndex = 0;
     while (!segments.isEmpty()) {
       delete(newest());
     }
-    begin(index);
+    Files.createFile(fileIn(folder, index));
+    Folders.sync(folder);
+    open(index);
   }
 
-  /** Deletes the oldest file if all its entries come before this one, and says whether it did. */
-  synchronized boolean deleteOldestBefore(long index, GradualDeleter deleter) throws IOException {
+  void needOnlyFrom(long index) {
+    neededIndex = index;
+  }
+
+  /**
+   * Drops the oldest file if none of its entries is needed, and says whether it did.
+   *
+   * @param leastSpareBytes a file of at least this size may be kept for reuse
+   */
+  synchronized boolean dropOldest(long leastSpareBytes, long nowNanos, GradualDeleter deleter)
+      throws IOException {
     Long second = closed || segments.isEmpty() ? null : segments.higherKey(firstIndex());
-    boolean unneeded = second != null && second <= index;
-    if (unneeded) {
-      Segment oldest = segments.firstEntry().getValue();
+    if (second == null || second > neededIndex) {
+      return false;
+    }
+    Segment oldest = segments.firstEntry().getValue();
+    oldest.close();
+    if (oldest.usedBytes() >= leastSpareBytes
+        && Generation.isPadded(oldest.generation())
+        && spares.tryToKeep(oldest, nowNanos)) {
+      segments.remove(oldest.firstIndex);
+    } else {
       deleter.hold(oldest.path);
       delete(oldest);
     }
-    return unneeded;
+    return true;
+  }
+
+  /** A file that has taken many small writes is mostly padding. */
+  static boolean isWorthPacking(Segment segment) {
+    int wastedBytes = segment.usedBytes() - segment.recordBytes();
+    return wastedBytes > Math.max(LEAST_WASTED_BYTES, segment.recordBytes());
+  }
+
+  /** Leaves little but its records in a file, unless it has been dropped or is being written. */
+  synchronized void shrinkIfOlder(Segment segment) throws IOException {
+    if (!closed && holderOf(segment.firstIndex) == segment && segment != newest()) {
+      shrink(segment);
+    }
+  }
+
+  synchronized void shrink(Segment segment) throws IOException {
+    boolean isPacked = isWorthPacking(segment) && tryToPack(segment);
+    if (!isPacked && Files.size(segment.path) > segment.usedBytes()) {
+      segment.cutTo(segment.usedBytes());
+    }
+  }
+
+  /** Returns false if no copy can be made, as on a full disk. */
+  private boolean tryToPack(Segment segment) throws IOException {
+    Path copy = null;
+    try {
+      copy = spares.scratchFile();
+      segment.copyTo(copy);
+    } catch (IOException e) {
+      LOG.debug("Could not copy {}", segment.path, e);
+      if (copy != null) {
+        Files.deleteIfExists(copy);
+      }
+      return false;
+    }
+    segment.replaceWith(copy);
+    return true;
   }
 
   @Override
   public synchronized void close() throws IOException {
     closed = true;
-    closeFiles();
-  }
-
-  private void closeFiles() throws IOException {
     for (Segment segment : segments.values()) {
       segment.close();
     }
-  }
-
-  private Segment newest() {
-    return segments.lastEntry().getValue();
-  }
-
-  private void begin(long firstIndex) throws IOException {
-    open(firstIndex);
-    Folders.sync(folder);
   }
 
   private Segment open(long firstIndex) throws IOException {

@@ -1,25 +1,26 @@
 package io.tenure.raft.log;
 
-import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
-import com.alipay.sofa.jraft.entity.LogEntry;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.kv.DiskException;
+import io.tenure.raft.core.Entry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** Reads a log that no replica runs on, and changes no file. One thread may use it. */
 public final class SetAsideLog implements Closeable {
-  private final Segments segments;
+  private final NavigableMap<Long, Segment> segments = new TreeMap<>();
   private final PrecedingTerms precedingTerms;
 
-  private SetAsideLog(Segments segments, PrecedingTerms precedingTerms) {
+  private SetAsideLog(PrecedingTerms precedingTerms) {
     this.precedingTerms = precedingTerms;
-    this.segments = segments;
   }
 
   /**
@@ -31,56 +32,63 @@ public final class SetAsideLog implements Closeable {
     if (survey.isEndInDoubt() || survey.end().parts.isEmpty()) {
       throw DiskException.damaged("nothing shows where the log in " + folder + " ended");
     }
-    return open(folder, survey.end(), precedingTerms);
+    return open(survey.end(), precedingTerms);
   }
 
-  /** Reads one of the stretches that a survey of the folder has found. */
-  public static SetAsideLog open(Path folder, Stretch stretch, PrecedingTerms precedingTerms)
+  /** Reads one of the stretches that a survey has found. */
+  public static SetAsideLog open(Stretch stretch, PrecedingTerms precedingTerms)
       throws IOException {
-    Segments segments = new Segments(folder, Long.MAX_VALUE);
+    var log = new SetAsideLog(precedingTerms);
     try {
-      segments.loadToRead(stretch);
+      for (Stretch.Part part : stretch.parts) {
+        Segment empty = log.segments.put(part.start().index(), Segment.of(part));
+        if (empty != null) {
+          empty.close();
+        }
+      }
     } catch (IOException | RuntimeException e) {
-      segments.close();
+      log.close();
       throw e;
     }
-    return new SetAsideLog(segments, precedingTerms);
+    return log;
   }
 
   /** The entries of {@link #recordsAfter}, up to the first that is damaged. */
-  public static List<LogEntry> entriesIn(ByteString records, long afterIndex) throws IOException {
-    List<LogEntry> entries = new ArrayList<>();
+  public static List<Entry> entriesIn(ByteString records, long afterIndex) throws IOException {
+    List<Entry> entries = new ArrayList<>();
     InputStream in = records.newInput();
     while (true) {
-      byte[] record = LogRecords.next(in, in.available());
-      LogEntry entry = LogRecords.decode(record, afterIndex + entries.size() + 1);
-      if (entry == null) {
+      LogRecord record = LogRecord.next(in, in.available());
+      if (record == null || record.entry().index() != afterIndex + entries.size() + 1) {
         return entries;
       }
-      entries.add(entry);
+      entries.add(record.entry());
     }
   }
 
   public long firstIndex() {
-    return segments.firstIndex();
+    return segments.firstKey();
   }
 
   public long lastIndex() {
-    return segments.nextIndex() - 1;
+    return segments.lastEntry().getValue().nextIndex() - 1;
   }
 
   /** 0 if the log does not hold that entry. */
   public long termAt(long index) throws IOException {
-    LogEntry entry = segments.read(index);
-    return entry == null ? 0 : entry.getId().getTerm();
+    Entry entry = read(index);
+    return entry == null ? 0 : entry.term();
   }
 
   /** What the machine would be given. Empty for one of Raft's own entries. */
   public ByteString dataAt(long index) throws IOException {
-    LogEntry entry = segments.read(index);
-    return entry != null && entry.getType() == EntryType.ENTRY_TYPE_DATA
-        ? ByteString.copyFrom(entry.sliceData())
-        : ByteString.EMPTY;
+    Entry entry = read(index);
+    return entry == null || entry.namesVoters() ? ByteString.EMPTY : entry.data();
+  }
+
+  private Entry read(long index) throws IOException {
+    Map.Entry<Long, Segment> holder = segments.floorEntry(index);
+    return holder == null ? null : holder.getValue().read(index);
   }
 
   /**
@@ -100,16 +108,16 @@ public final class SetAsideLog implements Closeable {
   public ByteString recordsAfter(long index, int enoughBytes) throws IOException {
     ByteString records = ByteString.EMPTY;
     for (long next = index + 1; next <= lastIndex() && records.size() < enoughBytes; next++) {
-      List<LogEntry> entry = List.of(segments.read(next));
-      for (ByteBuffer piece : LogRecords.encode(entry, new int[1])) {
-        records = records.concat(ByteString.copyFrom(piece));
-      }
+      byte[] record = LogRecord.encode(read(next), Generation.NO_FILE);
+      records = records.concat(UnsafeByteOperations.unsafeWrap(record));
     }
     return records;
   }
 
   @Override
   public void close() throws IOException {
-    segments.close();
+    for (Segment segment : segments.values()) {
+      segment.close();
+    }
   }
 }

@@ -1,7 +1,6 @@
 package io.tenure.raft.log;
 
-import com.alipay.sofa.jraft.conf.ConfigurationEntry;
-import com.alipay.sofa.jraft.entity.LogEntry;
+import io.tenure.raft.core.Entry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,12 +12,12 @@ import java.util.TreeMap;
 
 /** Consecutive sound entries that a {@link LogSurvey} has found. There may be none. */
 public final class Stretch {
-  /** The bytes of one file that belong to a stretch. */
-  record Part(Path file, long firstIndex, int startOffset, int endOffset) {}
+  /** The records of one file that belong to a stretch. */
+  record Part(Path file, RecordScan.Start start, boolean endsBadly) {}
 
   final List<Part> parts = new ArrayList<>();
   private final NavigableMap<Long, Long> termsByFirstIndex = new TreeMap<>();
-  private final NavigableMap<Long, ConfigurationEntry> voters = new TreeMap<>();
+  private final NavigableMap<Long, Entry> voters = new TreeMap<>();
   private final long firstIndex;
   private long lastIndex;
 
@@ -27,21 +26,23 @@ public final class Stretch {
     this.lastIndex = firstIndex - 1;
   }
 
-  /** Takes in the sound records that continue it at this offset, and returns where they end. */
-  int extend(Path file, int offset) throws IOException {
-    try (Segment segment = Segment.toRead(file, lastIndex + 1, offset)) {
-      segment.load(this::add);
-      parts.add(new Part(file, segment.firstIndex, offset, segment.sizeBytes()));
-      return segment.sizeBytes();
+  /** Takes in the sound records that continue it, from a scan that has begun at this start. */
+  Part extend(Path file, RecordScan.Start start, RecordScan scan) throws IOException {
+    for (LogRecord record = scan.next(); record != null; record = scan.next()) {
+      add(record.entry());
     }
+    parts.add(new Part(file, start, scan.endsBadly()));
+    return parts.getLast();
   }
 
-  private void add(LogEntry entry) {
-    if (entry.getId().getTerm() != termAt(lastIndex)) {
-      termsByFirstIndex.put(lastIndex + 1, entry.getId().getTerm());
+  private void add(Entry entry) {
+    if (entry.term() != termAt(lastIndex)) {
+      termsByFirstIndex.put(lastIndex + 1, entry.term());
     }
     lastIndex++;
-    LogRecords.votersIn(entry).ifPresent(named -> voters.put(lastIndex, named));
+    if (entry.namesVoters()) {
+      voters.put(lastIndex, entry);
+    }
   }
 
   public long firstIndex() {
@@ -60,7 +61,7 @@ public final class Stretch {
   }
 
   /** The last of its entries up to this index that names voters. */
-  public Optional<ConfigurationEntry> votersAt(long index) {
+  public Optional<Entry> votersAt(long index) {
     return Optional.ofNullable(voters.floorEntry(index)).map(Map.Entry::getValue);
   }
 }

@@ -2,13 +2,13 @@ package io.tenure.raft.snapshot;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import io.tenure.flow.Limiter;
 import io.tenure.kv.DiskException;
 import io.tenure.kv.Folders;
 import io.tenure.raft.FailureLatch;
 import io.tenure.raft.ReplicaContext;
-import io.tenure.raft.jraft.RaftCalls;
+import io.tenure.raft.core.Checkpoint;
+import io.tenure.raft.core.Checksums;
 import io.tenure.wire.CheckpointMessage;
 import io.tenure.wire.CheckpointMessage.Damaged;
 import io.tenure.wire.CheckpointMessage.File;
@@ -17,6 +17,7 @@ import io.tenure.wire.CheckpointMessage.ListingWanted;
 import io.tenure.wire.CheckpointMessage.Piece;
 import io.tenure.wire.RaftMessage;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -51,7 +52,7 @@ final class CheckpointDownload implements Runnable {
   }
 
   final String peer;
-  final SnapshotMeta meta;
+  final Checkpoint checkpoint;
   final Path folder;
   private final ReplicaContext context;
   private final FailureLatch latch;
@@ -63,12 +64,12 @@ final class CheckpointDownload implements Runnable {
   private volatile long fetchedBytes;
 
   CheckpointDownload(
-      ReplicaContext context, FailureLatch latch, String peer, SnapshotMeta meta, Path folder) {
+      ReplicaContext context, FailureLatch latch, String peer, Checkpoint checkpoint, Path folder) {
     this.context = context;
     this.room = context.shared().inboxBudget().newLimiter(MOST_WAITING_MESSAGES);
     this.latch = latch;
     this.peer = peer;
-    this.meta = meta;
+    this.checkpoint = checkpoint;
     this.folder = folder;
   }
 
@@ -76,9 +77,11 @@ final class CheckpointDownload implements Runnable {
     return stage;
   }
 
-  /** Empty until the peer has listed them. */
-  List<File> files() {
-    return files;
+  /** Once it is ready, this gives each of its files a second name there. */
+  void linkInto(Path other) throws IOException {
+    for (File file : files) {
+      Files.createLink(other.resolve(file.getName()), folder.resolve(file.getName()));
+    }
   }
 
   long fetchedBytes() {
@@ -90,7 +93,7 @@ final class CheckpointDownload implements Runnable {
   }
 
   void receive(String from, CheckpointMessage message) {
-    if (from.equals(peer) && message.getIndex() == meta.getLastIncludedIndex()) {
+    if (from.equals(peer) && message.getIndex() == checkpoint.index()) {
       offer(message);
     }
   }
@@ -116,7 +119,7 @@ final class CheckpointDownload implements Runnable {
   }
 
   void send(CheckpointMessage.Builder message) {
-    message.setIndex(meta.getLastIncludedIndex());
+    message.setIndex(checkpoint.index());
     context.send(peer, RaftMessage.newBuilder().setCheckpoint(message));
   }
 
@@ -195,7 +198,7 @@ final class CheckpointDownload implements Runnable {
   /** Damage here says nothing about this replica's own files, so it costs only the download. */
   private boolean check() throws IOException {
     try {
-      CheckpointFiles.verify(context.shared().rocks(), folder, meta);
+      CheckpointFiles.verify(context.shared().rocks(), folder, checkpoint);
       return true;
     } catch (DiskException e) {
       if (isCancelled) {
@@ -235,7 +238,7 @@ final class CheckpointDownload implements Runnable {
 
   private static boolean isIntactPiece(CheckpointMessage message) {
     Piece piece = message.getPiece();
-    return message.hasPiece() && piece.getChecksum() == RaftCalls.checksum(piece.getData());
+    return message.hasPiece() && piece.getChecksum() == Checksums.of(piece.getData());
   }
 
   private static boolean isOtherListing(CheckpointMessage message, Listing listing) {

@@ -45,8 +45,7 @@ public final class CheckpointSchedule {
   }
 
   /**
-   * Makes a checkpoint due, and returns whether it did. Without an entry since the last one JRaft
-   * would make none, and would drop the whole log instead.
+   * Makes a checkpoint due, and returns whether it did. There must be an entry since the last one.
    */
   public synchronized boolean tryToBringForward(BooleanSupplier hasNewEntries) {
     isWantedEarly = !underWay && hasNewEntries.getAsBoolean();

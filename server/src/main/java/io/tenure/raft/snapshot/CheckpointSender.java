@@ -3,12 +3,11 @@ package io.tenure.raft.snapshot;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.kv.Folders;
 import io.tenure.loop.ThreadLoop;
-import io.tenure.raft.jraft.RaftCalls;
+import io.tenure.raft.core.Checksums;
 import io.tenure.wire.CheckpointMessage;
 import io.tenure.wire.CheckpointMessage.File;
 import io.tenure.wire.CheckpointMessage.Listing;
@@ -47,14 +46,14 @@ public final class CheckpointSender implements AutoCloseable {
 
   /** A request for a checkpoint that has been replaced gets no answer. A new offer follows. */
   void serve(
-      Path checkpoints,
+      CheckpointFolder checkpoints,
       CheckpointMessage request,
       Consumer<CheckpointMessage> reply,
       Runnable onUnreadable) {
     if (!room.tryAcquire()) {
       return;
     }
-    Path folder = checkpoints.resolve(Snapshot.JRAFT_SNAPSHOT_PREFIX + request.getIndex());
+    Path folder = checkpoints.of(request.getIndex());
     loop.execute(
         () -> {
           room.release();
@@ -84,7 +83,7 @@ public final class CheckpointSender implements AutoCloseable {
     Listing.Builder listing = Listing.newBuilder();
     for (Path file : Folders.list(folder)) {
       String name = file.getFileName().toString();
-      if (!name.equals(Snapshot.JRAFT_SNAPSHOT_META_FILE)) {
+      if (!name.equals(CheckpointList.NAME)) {
         listing.addFiles(
             File.newBuilder()
                 .setName(name)
@@ -110,7 +109,7 @@ public final class CheckpointSender implements AutoCloseable {
         .setFile(wanted.getFile())
         .setOffset(wanted.getOffset())
         .setData(data)
-        .setChecksum(RaftCalls.checksum(data))
+        .setChecksum(Checksums.of(data))
         .build();
   }
 }

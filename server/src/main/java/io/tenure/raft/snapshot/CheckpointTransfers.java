@@ -2,17 +2,13 @@ package io.tenure.raft.snapshot;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
-import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
-import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
-import com.google.protobuf.Message;
 import io.tenure.kv.DiskException;
 import io.tenure.kv.Folders;
 import io.tenure.raft.CatchUp;
+import io.tenure.raft.Checkpointer;
 import io.tenure.raft.Engine;
 import io.tenure.raft.ReplicaContext;
-import io.tenure.raft.jraft.Responder;
+import io.tenure.raft.core.Checkpoint;
 import io.tenure.raft.snapshot.CheckpointDownload.Stage;
 import io.tenure.wire.CheckpointMessage;
 import io.tenure.wire.CheckpointMessage.Checking;
@@ -33,9 +29,9 @@ import org.slf4j.LoggerFactory;
  * Checkpoints on their way to or from this replica. Only the raft loop calls it.
  *
  * <p>A leader that has compacted what a follower needs offers its checkpoint, and repeats the offer
- * whenever it is refused. The follower refuses every offer while it fetches and checks the files,
- * and passes the first one after that to JRaft. So no call stays open during a transfer, and there
- * is no time limit for a large shard, a slow disk or a pause to run into.
+ * with each heartbeat. The follower fetches, checks and installs the files, and answers only the
+ * first offer after that. So there is no time limit for a large shard, a slow disk or a pause to
+ * run into.
  */
 public final class CheckpointTransfers implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointTransfers.class);
@@ -45,7 +41,7 @@ public final class CheckpointTransfers implements AutoCloseable {
   private final Engine engine;
   private final ReplicaContext context;
   private final Path incoming;
-  private final AtomicBoolean installing = new AtomicBoolean();
+  private final Checkpointer checkpointer;
   private final AtomicBoolean verifying = new AtomicBoolean();
   private final CatchUpMeter meter = new CatchUpMeter();
 
@@ -55,30 +51,24 @@ public final class CheckpointTransfers implements AutoCloseable {
   private CheckpointDownload download;
   private long offeredNanos;
   private boolean hasIncomingFiles;
+  private boolean isInstalling;
 
   public CheckpointTransfers(Engine engine) {
     this.engine = engine;
     this.context = engine.context;
+    this.checkpointer = engine.checkpointer;
     this.incoming = context.folder().resolve("incoming");
     this.hasIncomingFiles = Files.exists(incoming);
   }
 
-  public void offered(InstallSnapshotRequest offer, long ownTerm, Responder responder) {
-    long index = offer.getMeta().getLastIncludedIndex();
-    if (installing.get() || offer.getTerm() != ownTerm) {
-      // Heartbeats settle a difference of terms.
-      responder.sendResponse(Responder.refusal("not ready for a checkpoint"));
-    } else if (index <= Math.max(engine.raft.checkpointIndex(), engine.raft.lastApplied())) {
-      // The leader has missed our answers. JRaft would refuse to load a checkpoint that is older
-      // than its state, and be offered it for ever. This answer counts toward no commit.
-      responder.sendResponse(
-          InstallSnapshotResponse.newBuilder().setTerm(ownTerm).setSuccess(true).build());
-    } else if (downloadOf(offer, responder.peer()).stage() == Stage.READY) {
-      install(offer, responder);
-    } else {
-      responder.sendResponse(Responder.refusal("the checkpoint is being fetched"));
+  /** The replica's leader has offered it, and the replica's log does not lead up to it. */
+  public void offered(String peer, Checkpoint offer) {
+    if (!isInstalling
+        && downloadOf(offer, peer).stage() == Stage.READY
+        && checkpointer.tryToMakeWayForOneFetched()) {
+      install(download);
     }
-    if (download != null && (installing.get() || download.stage() == Stage.CHECKING)) {
+    if (download != null && (isInstalling || download.stage() == Stage.CHECKING)) {
       download.send(CheckpointMessage.newBuilder().setChecking(Checking.getDefaultInstance()));
     }
   }
@@ -86,17 +76,17 @@ public final class CheckpointTransfers implements AutoCloseable {
   public void receive(String peer, CheckpointMessage message) {
     switch (message.getContentCase()) {
       case LISTING_WANTED, PIECE_WANTED -> {
-        engine.retention.fetching(peer, now());
+        checkpointer.retention.fetching(peer, now());
         context
             .shared()
             .checkpointSender()
             .serve(
-                engine.checkpoints(),
+                checkpointer.folder,
                 message,
                 answer -> context.send(peer, RaftMessage.newBuilder().setCheckpoint(answer)),
                 this::beginToVerifyOwn);
       }
-      case CHECKING -> engine.retention.fetching(peer, now());
+      case CHECKING -> checkpointer.retention.fetching(peer, now());
       case DAMAGED -> beginToVerifyOwn();
       case LISTING, PIECE -> {
         if (download != null) {
@@ -108,7 +98,7 @@ public final class CheckpointTransfers implements AutoCloseable {
   }
 
   public boolean isInstalling() {
-    return installing.get();
+    return isInstalling;
   }
 
   /** A leader says how much of its log is committed. */
@@ -130,8 +120,8 @@ public final class CheckpointTransfers implements AutoCloseable {
       stopDownload();
     }
     Optional<CatchUp> before = catchUp();
-    long appliedIndex = engine.raft.lastApplied();
-    if (download == null || download.meta.getLastIncludedIndex() <= appliedIndex) {
+    long appliedIndex = engine.lastApplied();
+    if (download == null || download.checkpoint.index() <= appliedIndex) {
       meter.observeLog(Math.max(appliedIndex, engine.appliedIndex()), now());
     } else if (download.stage() == Stage.FETCHING || download.stage() == Stage.ABANDONED) {
       meter.observeFetching(download.fetchedBytes(), download.totalBytes(), now());
@@ -161,16 +151,16 @@ public final class CheckpointTransfers implements AutoCloseable {
     lastTask.copy().completeOnTimeout(null, STOP_SECONDS, TimeUnit.SECONDS).join();
   }
 
-  private CheckpointDownload downloadOf(InstallSnapshotRequest offer, String peer) {
+  private CheckpointDownload downloadOf(Checkpoint offer, String peer) {
     offeredNanos = now();
     if (download == null
         || download.stage() == Stage.ABANDONED
         || !download.peer.equals(peer)
-        || !download.meta.equals(offer.getMeta())) {
+        || !download.checkpoint.equals(offer)) {
       stopDownload();
       // Replicas share no files. Each has a folder, in case leadership comes back to it.
       Path folder = incoming.resolve(HexFormat.of().formatHex(peer.getBytes(UTF_8)));
-      download = new CheckpointDownload(context, engine.latch, peer, offer.getMeta(), folder);
+      download = new CheckpointDownload(context, engine.latch, peer, offer, folder);
       hasIncomingFiles = true;
       inTurn(download);
     }
@@ -184,28 +174,16 @@ public final class CheckpointTransfers implements AutoCloseable {
     }
   }
 
-  /** One at a time: JRaft mishandles a second offer that comes while it loads the first. */
-  private void install(InstallSnapshotRequest offer, Responder responder) {
-    CheckpointDownload from = download;
-    installing.set(true);
-    RpcRequestClosure reply =
-        new RpcRequestClosure(responder) {
-          @Override
-          public void sendResponse(Message response) {
-            installing.set(false);
-            super.sendResponse(response);
-          }
-        };
+  private void install(CheckpointDownload from) {
+    isInstalling = true;
     inTurn(
-        () ->
-            CheckpointStorage.withFilesOf(
-                from,
-                () -> {
-                  Message response = engine.raft.requests().handleInstallSnapshot(offer, reply);
-                  if (response != null) {
-                    reply.sendResponse(response);
-                  }
-                }));
+        () -> {
+          try {
+            checkpointer.install(from.checkpoint, from::linkInto, () -> isInstalling = false);
+          } catch (IOException e) {
+            engine.latch.blow(e);
+          }
+        });
   }
 
   private void inTurn(Runnable task) {
@@ -235,10 +213,10 @@ public final class CheckpointTransfers implements AutoCloseable {
 
   /** Otherwise a damaged checkpoint would be sent, refused and sent again, for ever. */
   private void verifyOwn() {
-    try (SnapshotReader reader = engine.raft.openCheckpoint()) {
-      if (reader != null) {
-        CheckpointFiles.verify(context.shared().rocks(), Path.of(reader.getPath()), reader.load());
-      }
+    try {
+      checkpointer.folder.readNewest(
+          (folder, checkpoint) ->
+              CheckpointFiles.verify(context.shared().rocks(), folder, checkpoint));
     } catch (IOException | DiskException e) {
       engine.latch.blow(e);
     } finally {

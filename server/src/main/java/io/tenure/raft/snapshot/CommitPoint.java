@@ -1,9 +1,11 @@
 package io.tenure.raft.snapshot;
 
-import com.alipay.sofa.jraft.conf.ConfigurationEntry;
-import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.tenure.raft.core.Checkpoint;
+import io.tenure.raft.core.Outline;
+import io.tenure.raft.core.Position;
 import io.tenure.raft.log.Stretch;
+import io.tenure.wire.StoredCheckpoint.Seal;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 
@@ -13,16 +15,13 @@ import java.util.Optional;
  *
  * @param votersSinceIndex no later entry up to this one names voters
  */
-public record CommitPoint(SnapshotMeta meta, long votersSinceIndex) {
-  /** Empty if the term is 0, or those are not the voters at that index. */
-  public static Optional<CommitPoint> of(long index, long term, ConfigurationEntry voters) {
-    if (term == 0 || voters.isEmpty() || voters.getId().getIndex() > index) {
-      return Optional.empty();
-    }
-    var meta = SnapshotMeta.newBuilder().setLastIncludedIndex(index).setLastIncludedTerm(term);
-    voters.getConf().forEach(peer -> meta.addPeers(peer.toString()));
-    voters.getOldConf().forEach(peer -> meta.addOldPeers(peer.toString()));
-    return Optional.of(new CommitPoint(meta.build(), voters.getId().getIndex()));
+public record CommitPoint(Checkpoint checkpoint, long votersSinceIndex) {
+  /** Empty if the term is 0. */
+  public static Optional<CommitPoint> of(long index, long term, Outline.Named voters) {
+    var checkpoint = new Checkpoint(new Position(term, index), voters.voters());
+    return term == 0
+        ? Optional.empty()
+        : Optional.of(new CommitPoint(checkpoint, voters.sinceIndex()));
   }
 
   /**
@@ -35,39 +34,42 @@ public record CommitPoint(SnapshotMeta meta, long votersSinceIndex) {
     long index = Math.min(mostIndex, log.lastIndex());
     return known
         .filter(point -> point.index() >= index && point.index() <= mostIndex)
-        .or(() -> log.votersAt(index).flatMap(voters -> of(index, log.termAt(index), voters)))
+        .or(
+            () ->
+                log.votersAt(index)
+                    .map(entry -> new Outline.Named(entry.index(), entry.voters()))
+                    .flatMap(voters -> of(index, log.termAt(index), voters)))
         .or(() -> known.flatMap(point -> point.movedTo(index, log.termAt(index))));
   }
 
   public long index() {
-    return meta.getLastIncludedIndex();
+    return checkpoint.index();
   }
 
   /** Whether it is of that log's history, with no gap before the log begins. */
   private boolean fits(Stretch log) {
-    long term = meta.getLastIncludedTerm();
+    long term = checkpoint.end().term();
     return index() > log.lastIndex()
         ? log.termAt(log.lastIndex()) <= term
         : index() == log.firstIndex() - 1 || log.termAt(index()) == term;
   }
 
   private Optional<CommitPoint> movedTo(long index, long term) {
-    SnapshotMeta moved =
-        meta.toBuilder().setLastIncludedIndex(index).setLastIncludedTerm(term).build();
-    return term > 0 && index >= votersSinceIndex
-        ? Optional.of(new CommitPoint(moved, votersSinceIndex))
+    return index >= votersSinceIndex
+        ? of(index, term, new Outline.Named(votersSinceIndex, checkpoint.voters()))
         : Optional.empty();
   }
 
   public byte[] toBytes() {
-    return ByteBuffer.allocate(Long.BYTES + meta.getSerializedSize())
+    byte[] seal = CheckpointList.sealOf(checkpoint).toByteArray();
+    return ByteBuffer.allocate(Long.BYTES + seal.length)
         .putLong(votersSinceIndex)
-        .put(meta.toByteArray())
+        .put(seal)
         .array();
   }
 
   public static CommitPoint parse(ByteBuffer bytes) throws InvalidProtocolBufferException {
     long votersSinceIndex = bytes.getLong();
-    return new CommitPoint(SnapshotMeta.parseFrom(bytes), votersSinceIndex);
+    return new CommitPoint(CheckpointList.checkpointOf(Seal.parseFrom(bytes)), votersSinceIndex);
   }
 }

@@ -67,24 +67,10 @@ final class Member implements Peers, Listener {
     raft.checkpointed(checkpoint);
   }
 
-  void endRead() {
-    Disk.Read read = disk.reads.remove();
-    raft.entriesRead(read, disk.entriesFor(read), circle.nowNanos);
-  }
-
   /** Returns whether the disk had anything to do. */
   boolean finishDiskWork() {
-    boolean hadWork =
-        !disk.voteSteps.isEmpty() || !disk.logSteps.isEmpty() || !disk.reads.isEmpty();
-    while (!disk.voteSteps.isEmpty()) {
-      disk.voteSteps.remove().accept(raft);
-    }
-    while (!disk.logSteps.isEmpty()) {
-      disk.logSteps.remove().accept(raft);
-    }
-    while (!disk.reads.isEmpty()) {
-      endRead();
-    }
+    boolean hadWork = disk.hasWork();
+    disk.finish(raft, circle.nowNanos);
     return hadWork;
   }
 

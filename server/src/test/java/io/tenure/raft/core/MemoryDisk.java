@@ -7,7 +7,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 
 /** A disk that does what it is asked one step at a time. A crash drops the steps that are left. */
-final class MemoryDisk implements Disk {
+public final class MemoryDisk implements Disk {
   Vote vote = Vote.NONE;
   Checkpoint checkpoint = Checkpoint.NONE;
   final List<Entry> entries = new ArrayList<>();
@@ -17,11 +17,15 @@ final class MemoryDisk implements Disk {
   final Queue<Read> reads = new ArrayDeque<>();
   private final Consumer<String> notes;
 
+  public MemoryDisk() {
+    this(_ -> {});
+  }
+
   MemoryDisk(Consumer<String> notes) {
     this.notes = notes;
   }
 
-  Raft.Saved reopen() {
+  public Raft.Saved reopen() {
     logSteps.clear();
     voteSteps.clear();
     reads.clear();
@@ -30,21 +34,42 @@ final class MemoryDisk implements Disk {
     return new Raft.Saved(vote, checkpoint, outline);
   }
 
+  public boolean hasWork() {
+    return !voteSteps.isEmpty() || !logSteps.isEmpty() || !reads.isEmpty();
+  }
+
+  public void finish(Raft raft, long nowNanos) {
+    while (!voteSteps.isEmpty()) {
+      voteSteps.remove().accept(raft);
+    }
+    while (!logSteps.isEmpty()) {
+      logSteps.remove().accept(raft);
+    }
+    while (!reads.isEmpty()) {
+      endRead(raft, nowNanos);
+    }
+  }
+
+  void endRead(Raft raft, long nowNanos) {
+    Read read = reads.remove();
+    raft.entriesRead(read, entriesFor(read), nowNanos);
+  }
+
   boolean has(Entry entry) {
     return entry.index() <= checkpoint.index()
         || between(entry.index(), entry.index()).contains(entry);
   }
 
-  List<Entry> between(long first, long last) {
+  public List<Entry> between(long first, long last) {
     long offset = entries.isEmpty() ? Long.MAX_VALUE : entries.getFirst().index();
-    return first < offset || first - offset >= entries.size()
+    return first < offset || last < first || first - offset >= entries.size()
         ? List.of()
         : List.copyOf(
             entries.subList(
                 (int) (first - offset), (int) Math.min(last - offset + 1, entries.size())));
   }
 
-  List<Entry> entriesFor(Read read) {
+  private List<Entry> entriesFor(Read read) {
     List<Entry> found = new ArrayList<>();
     long bytes = 0;
     for (Entry entry : between(read.firstIndex(), read.lastIndex())) {

@@ -163,7 +163,7 @@ public final class Storm implements LongFunction<Map<String, Integer>> {
       disk.voteSteps.remove().accept(member.raft);
     }
     if (!disk.reads.isEmpty() && chance(speed)) {
-      member.endRead();
+      disk.endRead(member.raft, circle.nowNanos);
       count("reads");
     }
   }

@@ -1,48 +1,22 @@
 package io.tenure.raft.log;
 
-import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.raft.FailureLatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Every sync counts as slow, and one that overlaps ends only when the test runs it. */
 class GroupCommitTest {
   private final List<Runnable> begun = new ArrayList<>();
   private final List<String> heard = new CopyOnWriteArrayList<>();
-  private volatile boolean follows = true;
   private final GroupCommit syncs =
-      new GroupCommit(
-          new FailureLatch(_ -> heard.add("fuse")),
-          begun::add,
-          () -> 0,
-          () -> follows,
-          Duration.ZERO);
-  private Path path;
-  private FileChannel file;
-
-  @BeforeEach
-  void open(@TempDir Path folder) throws IOException {
-    path = Files.createFile(folder.resolve("log"));
-    file = FileChannel.open(path, WRITE);
-  }
-
-  @AfterEach
-  void close() throws IOException {
-    file.close();
-  }
+      new GroupCommit(new FailureLatch(_ -> heard.add("fuse")), begun::add, Duration.ZERO);
 
   @Test
   void laterSyncEndsFirst_itsAcknowledgementWaitsForTheEarlierOneToo() {
@@ -53,41 +27,47 @@ class GroupCommitTest {
     begun.get(1).run();
     assertThat(heard).isEmpty();
     begun.get(0).run();
-    assertThat(heard).containsExactlyInAnyOrder("first", "second");
+    assertThat(heard).containsExactly("first", "second");
     begun.get(2).run();
     assertThat(heard).contains("third");
   }
 
   @Test
   void syncFails_theFuseBlowsBeforeAnythingIsAcknowledged() {
-    append("entry");
+    syncs.begin(
+        () -> {
+          throw new IOException("Input/output error");
+        });
+    syncs.afterAll(() -> heard.add("entry"));
 
-    Thread.currentThread().interrupt(); // Closes the channel under the sync.
     begun.getFirst().run();
-    Thread.interrupted();
 
     assertThat(heard).containsExactly("fuse", "entry");
   }
 
   @Test
-  void followerHasBecomeLeader_itsAppendReturnsOnlyOnceAllIsSynced() throws InterruptedException {
-    append("as follower");
-    follows = false;
+  void diskHasBecomeQuick_aWriteReturnsOnlyOnceTheEarlierOnesHaveEnded()
+      throws InterruptedException {
+    append("slow");
 
-    Thread leading = Thread.ofPlatform().start(() -> append("as leader"));
+    Thread quick = Thread.ofPlatform().start(this::finishAWrite);
 
-    assertThat(leading.join(Duration.ofMillis(200))).isFalse();
+    assertThat(quick.join(Duration.ofMillis(200))).isFalse();
     begun.getFirst().run();
-    leading.join();
+    quick.join();
     assertThat(begun).hasSize(1);
   }
 
   private void append(String name) {
+    syncs.begin(() -> {});
+    syncs.afterAll(() -> heard.add(name));
+  }
+
+  private void finishAWrite() {
     try {
-      syncs.sync(path, file, 0);
+      syncs.finish(() -> {});
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    syncs.afterAll(() -> heard.add(name));
   }
 }

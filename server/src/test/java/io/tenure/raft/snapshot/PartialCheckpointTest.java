@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.protobuf.ByteString;
-import io.tenure.raft.jraft.Internals;
+import io.tenure.raft.Internals;
 import io.tenure.wire.CheckpointMessage.File;
 import io.tenure.wire.CheckpointMessage.Listing;
 import io.tenure.wire.CheckpointMessage.Piece;

@@ -41,6 +41,24 @@ public enum PlantedBug {
   DEPLOY_ENDS_EARLY(
       "code/DeployRelay.java", "Duration.ofMillis(longestTenancyMillis).toNanos()", "0"),
 
+  /** A replica acknowledges entries that it has written, and not synced. */
+  LOG_NOT_SYNCED(
+      "raft/log/BlockWriter.java",
+      ", DSYNC), true)",
+      "), true)",
+      "raft/log/BlockWriter.java",
+      "file.force(false);",
+      ""),
+
+  /** On a slow disk, a replica acknowledges any number of entries whose sync has only begun. */
+  ACK_BEFORE_SYNC(
+      "raft/log/GroupCommit.java",
+      "if (all.isDone()) {",
+      "if (true) {",
+      "raft/log/GroupCommit.java",
+      "latest.size() == MOST_AT_ONCE",
+      "false"),
+
   REPLY_BEFORE_COMMIT("host/commit/OutputGate.java", "if (isClear && ", "if ("),
 
   READ_AFTER_LEASE(

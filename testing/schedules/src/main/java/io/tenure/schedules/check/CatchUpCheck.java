@@ -1,6 +1,6 @@
 package io.tenure.schedules.check;
 
-import com.alipay.sofa.jraft.entity.PeerId;
+import io.tenure.raft.ReplicaId;
 import io.tenure.schedules.cluster.Cluster;
 import io.tenure.schedules.cluster.Node;
 import io.tenure.schedules.jvm.Clock;
@@ -87,7 +87,7 @@ public final class CatchUpCheck {
   }
 
   private long wholeSinceNanos(GroupHistory group) {
-    List<Node> nodes = group.voters.all().stream().map(PeerId::getIp).map(cluster::node).toList();
+    List<Node> nodes = group.voters.all().stream().map(ReplicaId::node).map(cluster::node).toList();
     long sinceNanos = group.voters.changedNanos();
     for (Node node : nodes) {
       sinceNanos = Math.max(sinceNanos, node.mostlySteadySinceNanos());

@@ -1,6 +1,6 @@
 package io.tenure.schedules.check;
 
-import com.alipay.sofa.jraft.entity.PeerId;
+import io.tenure.raft.ReplicaId;
 import io.tenure.schedules.cluster.Cluster;
 import io.tenure.schedules.cluster.Node;
 import io.tenure.schedules.jvm.Clock;
@@ -79,7 +79,7 @@ public final class ConvergenceCheck {
   }
 
   private Optional<String> obstacle(GroupHistory group, Group mapped, long sinceNanos) {
-    List<String> voters = group.voters.newest().stream().map(PeerId::getIp).toList();
+    List<String> voters = group.voters.newest().stream().map(ReplicaId::node).toList();
     if (!group.hasCommittedSince(sinceNanos)) {
       return Optional.of("it takes no writes");
     }
@@ -95,8 +95,8 @@ public final class ConvergenceCheck {
     if (!Set.copyOf(voters).equals(Set.copyOf(mapped.getMembersList()))) {
       return Optional.of("its voters are not those of the map");
     }
-    for (PeerId voter : group.voters.newest()) {
-      Node node = cluster.node(voter.getIp());
+    for (ReplicaId voter : group.voters.newest()) {
+      Node node = cluster.node(voter.node());
       boolean mustLeave = cluster.isRemoved(node) || observer.map.isDraining(node);
       if (mustLeave && mapped.getHindrance().isEmpty()) {
         return Optional.of(node + " is not relieved, and the map does not say why");
@@ -104,7 +104,7 @@ public final class ConvergenceCheck {
       if (!cluster.isRemoved(node)
           && group.running.stream()
               .noneMatch(it -> it.peer.equals(voter) && it.appliedSentNanos > sinceNanos)) {
-        return Optional.of(Replica.nameOf(voter) + " does not catch up");
+        return Optional.of(voter + " does not catch up");
       }
     }
     return group.running.stream()

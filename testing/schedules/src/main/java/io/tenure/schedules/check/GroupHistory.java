@@ -1,8 +1,8 @@
 package io.tenure.schedules.check;
 
-import com.alipay.sofa.jraft.entity.LogEntry;
-import com.alipay.sofa.jraft.entity.PeerId;
 import io.tenure.cluster.Layout;
+import io.tenure.raft.ReplicaId;
+import io.tenure.raft.core.Entry;
 import io.tenure.schedules.cluster.Node;
 import io.tenure.schedules.jvm.Clock;
 import io.tenure.schedules.trace.RarePath;
@@ -27,7 +27,7 @@ import java.util.TreeSet;
 public final class GroupHistory {
   private static final long KEEPING_UP_NANOS = Duration.ofMillis(1500).toNanos();
 
-  private record Entry(long term, int contentHash) {}
+  private record Applied(long term, int contentHash) {}
 
   final int id;
   final Voters voters = new Voters();
@@ -35,24 +35,24 @@ public final class GroupHistory {
   final List<Replica> running = new ArrayList<>();
 
   /** Since when each replica has been let in. See {@link #caughtUp}. */
-  final Map<PeerId, Long> letInNanos = new LinkedHashMap<>();
+  final Map<ReplicaId, Long> letInNanos = new LinkedHashMap<>();
 
   /** The nodes whose disks hold a replica, whether or not they run. */
   final Set<String> holders = new LinkedHashSet<>();
 
   /** When each replica first caught up on the disk that it has now, or of which that is a copy. */
-  final Map<PeerId, Long> filledNanos = new LinkedHashMap<>();
+  final Map<ReplicaId, Long> filledNanos = new LinkedHashMap<>();
 
   /** When a leader last asked a peer to take over. */
   long handOverNanos;
 
   private final Trace trace;
-  private final Map<Long, Entry> log = new HashMap<>();
+  private final Map<Long, Applied> log = new HashMap<>();
   private final NavigableMap<Long, Long> digests = new TreeMap<>(Map.of(0L, 0L));
   private final Map<Long, String> leaders = new HashMap<>();
   private final Set<String> everVoters = new LinkedHashSet<>();
   private final Map<String, Replica> latestReplicas = new HashMap<>();
-  private final Map<PeerId, Long> lastAppendedIndexes = new HashMap<>();
+  private final Map<ReplicaId, Long> lastAppendedIndexes = new HashMap<>();
   private final NavigableSet<Long> changesOfVoters = new TreeSet<>();
   private final Map<Node, Long> closedNanos = new HashMap<>();
   private List<String> lastThreeVoters = List.of();
@@ -80,7 +80,7 @@ public final class GroupHistory {
   }
 
   public List<String> votingNodes() {
-    return voters.all().stream().map(PeerId::getIp).distinct().sorted().toList();
+    return voters.all().stream().map(ReplicaId::node).distinct().sorted().toList();
   }
 
   /** Whether the node's disk has anything of this group's to forget. */
@@ -116,8 +116,8 @@ public final class GroupHistory {
   private boolean hasEveryCommit(Replica replica) {
     return replica.appliedIndex == committedIndex
         || (replica.lastAppended != null
-            && replica.lastAppended.getId().getIndex() >= committedIndex
-            && replica.lastAppended.getId().getTerm() >= log.get(committedIndex).term);
+            && replica.lastAppended.index() >= committedIndex
+            && replica.lastAppended.term() >= log.get(committedIndex).term);
   }
 
   /** The size of all entries that it has ever committed. */
@@ -147,7 +147,7 @@ public final class GroupHistory {
     return voters.newest().stream().mapToInt(this::changesMissedBy).max().orElse(0);
   }
 
-  private int changesMissedBy(PeerId voter) {
+  private int changesMissedBy(ReplicaId voter) {
     return changesOfVoters.tailSet(lastAppendedIndexes.getOrDefault(voter, 0L), false).size();
   }
 
@@ -157,7 +157,7 @@ public final class GroupHistory {
   }
 
   public boolean isLetIn(String node) {
-    return letInNanos.keySet().stream().anyMatch(peer -> peer.getIp().equals(node));
+    return letInNanos.keySet().stream().anyMatch(peer -> peer.node().equals(node));
   }
 
   /** If so, a quorum's disks have held every earlier write at some time since. */
@@ -166,7 +166,7 @@ public final class GroupHistory {
   }
 
   /** That is now, if it does not run. */
-  long runningSinceNanos(PeerId peer) {
+  long runningSinceNanos(ReplicaId peer) {
     return running.stream()
         .filter(replica -> replica.peer.equals(peer))
         .mapToLong(replica -> replica.openedNanos)
@@ -193,8 +193,8 @@ public final class GroupHistory {
     return running.contains(leader);
   }
 
-  boolean hasRetired(PeerId peer) {
-    return everVoters.contains(peer.getIp()) && !voters.all().contains(peer);
+  boolean hasRetired(ReplicaId peer) {
+    return everVoters.contains(peer.node()) && !voters.all().contains(peer);
   }
 
   void opened(Replica replica) {
@@ -220,7 +220,7 @@ public final class GroupHistory {
 
   void processEnded(Node node) {
     running.removeIf(replica -> replica.node.equals(node));
-    letInNanos.keySet().removeIf(peer -> peer.getIp().equals(node.id()));
+    letInNanos.keySet().removeIf(peer -> peer.node().equals(node.id()));
   }
 
   /**
@@ -248,29 +248,23 @@ public final class GroupHistory {
     }
   }
 
-  void appended(Replica replica, List<LogEntry> entries) {
+  void appended(Replica replica, Entry entry) {
     boolean wereChanging = voters.areChanging();
-    entries.forEach(voters::appended);
-    if (!entries.isEmpty()) {
-      replica.lastAppended = entries.getLast();
-      // A leader's own entries have no index yet.
-      long index = entries.getLast().getId().getIndex();
-      lastAppendedIndexes.put(replica.peer, index == 0 ? committedIndex + 1 : index);
-    }
+    voters.appended(entry);
+    replica.lastAppended = entry;
+    lastAppendedIndexes.put(replica.peer, entry.index());
     if (voters.areChanging() && !wereChanging) {
       trace.event("%s: %s appends the voters %s", this, replica, voters);
       trace.count(RarePath.JOINT_CONFIGURATION_APPENDED);
     }
   }
 
-  void committed(Replica replica, LogEntry committed) {
-    long index = committed.getId().getIndex();
+  void committed(Replica replica, Entry committed) {
+    long index = committed.index();
     replica.appliedIndex = index;
     var entry =
-        new Entry(
-            committed.getId().getTerm(),
-            Objects.hash(committed.getData(), committed.getPeers(), committed.getOldPeers()));
-    Entry first = log.putIfAbsent(index, entry);
+        new Applied(committed.term(), Objects.hash(committed.data(), committed.namesVoters()));
+    Applied first = log.putIfAbsent(index, entry);
     if (first != null && !first.equals(entry)) {
       violated(
           Violation.DIFFERENT_ENTRIES,
@@ -278,7 +272,7 @@ public final class GroupHistory {
               .formatted(replica, index, entry.term, first.term));
     } else if (index > committedIndex) {
       committedIndex = index;
-      committedBytes += committed.getData() == null ? 0 : committed.getData().remaining();
+      committedBytes += committed.namesVoters() ? 0 : committed.data().size();
       noteVoters(committed);
     }
   }
@@ -318,21 +312,21 @@ public final class GroupHistory {
             letInNanos.containsKey(replica.peer) ? "" : ", not caught up");
   }
 
-  private void noteVoters(LogEntry committed) {
-    List<PeerId> before = voters.newest();
+  private void noteVoters(Entry committed) {
+    List<ReplicaId> before = voters.newest();
     voters.committed(committed);
-    if (committed.getPeers() == null || committed.getPeers().isEmpty()) {
+    if (!committed.namesVoters()) {
       return;
     }
     trace.event("%s: entry %d commits the voters %s", this, committedIndex, voters);
     // A node's id begins with its region.
-    List<PeerId> peers = committed.getPeers();
-    if (peers.stream().map(it -> it.getIp().charAt(0)).distinct().count()
+    List<ReplicaId> peers = committed.voters().current();
+    if (peers.stream().map(it -> it.node().charAt(0)).distinct().count()
         < Math.max(2, peers.size())) {
       violated(Violation.ONE_REGION, "a quorum of %s fits in one region".formatted(voters));
     }
     if (peers.size() == 3) {
-      List<String> three = peers.stream().map(PeerId::getIp).toList();
+      List<String> three = peers.stream().map(ReplicaId::node).toList();
       movedNanos = lastThreeVoters.containsAll(three) ? movedNanos : Clock.nowNanos();
       lastThreeVoters = three;
     }
@@ -348,7 +342,7 @@ public final class GroupHistory {
                     && running.stream().noneMatch(replica -> replica.peer.equals(peer)));
   }
 
-  private void countMove(List<PeerId> before) {
+  private void countMove(List<ReplicaId> before) {
     changesOfVoters.add(committedIndex);
 
     trace.count(RarePath.VOTERS_CHANGED);
@@ -358,8 +352,8 @@ public final class GroupHistory {
       trace.count(RarePath.GREW_BACK_TO_THREE_VOTERS);
       return;
     }
-    for (PeerId peer : voters.newest()) {
-      if (!before.contains(peer) && everVoters.contains(peer.getIp())) {
+    for (ReplicaId peer : voters.newest()) {
+      if (!before.contains(peer) && everVoters.contains(peer.node())) {
         trace.count(RarePath.FORMER_VOTER_SEATED_AGAIN);
       }
       if (before.contains(peer) && running.stream().noneMatch(it -> isKeepingUp(it, peer))) {
@@ -371,7 +365,7 @@ public final class GroupHistory {
     }
   }
 
-  private boolean isKeepingUp(Replica replica, PeerId peer) {
+  private boolean isKeepingUp(Replica replica, ReplicaId peer) {
     return replica.peer.equals(peer)
         && register.acknowledgedNanos() - replica.appliedSentNanos < KEEPING_UP_NANOS;
   }

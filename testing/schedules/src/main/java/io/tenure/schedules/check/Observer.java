@@ -1,8 +1,9 @@
 package io.tenure.schedules.check;
 
-import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.entity.PeerId;
-import com.alipay.sofa.jraft.storage.LogManager;
+import io.tenure.raft.ReplicaContext;
+import io.tenure.raft.ReplicaId;
+import io.tenure.raft.core.Outline;
+import io.tenure.raft.core.Raft;
 import io.tenure.schedules.cluster.Cluster;
 import io.tenure.schedules.cluster.Node;
 import io.tenure.schedules.jvm.Clock;
@@ -38,8 +39,9 @@ public final class Observer {
   private final Map<Integer, NavigableMap<Integer, GroupHistory>> abandoned = new HashMap<>();
 
   private final Map<Seat, Replica> latestReplicas = new HashMap<>();
-  private final IdentityHashMap<NodeImpl, Replica> replicas = new IdentityHashMap<>();
-  private final IdentityHashMap<LogManager, Replica> byLog = new IdentityHashMap<>();
+
+  /** By the outline of its log, which every watched part of a replica can reach. */
+  private final IdentityHashMap<Outline, Replica> replicas = new IdentityHashMap<>();
 
   private Observer(Cluster cluster, Workload workload, Trace trace) {
     this.cluster = cluster;
@@ -76,7 +78,7 @@ public final class Observer {
   public void diskReplaced(Node node) {
     for (GroupHistory group : groups.values()) {
       group.holders.remove(node.id());
-      group.filledNanos.keySet().removeIf(peer -> peer.getIp().equals(node.id()));
+      group.filledNanos.keySet().removeIf(peer -> peer.node().equals(node.id()));
     }
   }
 
@@ -86,11 +88,11 @@ public final class Observer {
    */
   public Runnable diskCopied(Node node) {
     long latestNanos = Clock.nowNanos() - TIME_TO_NOTE_A_REFILL.toNanos();
-    Map<GroupHistory, Map<PeerId, Long>> filled = new HashMap<>();
+    Map<GroupHistory, Map<ReplicaId, Long>> filled = new HashMap<>();
     for (GroupHistory group : groups.values()) {
-      Map<PeerId, Long> own = new HashMap<>(group.filledNanos);
+      Map<ReplicaId, Long> own = new HashMap<>(group.filledNanos);
       own.entrySet()
-          .removeIf(it -> !it.getKey().getIp().equals(node.id()) || it.getValue() > latestNanos);
+          .removeIf(it -> !it.getKey().node().equals(node.id()) || it.getValue() > latestNanos);
       filled.put(group, own);
     }
     return () -> filled.forEach((group, own) -> group.filledNanos.putAll(own));
@@ -109,41 +111,31 @@ public final class Observer {
     groups.put(before.getId(), new GroupHistory(before.getId(), trace));
   }
 
-  private GroupHistory historyOf(int id, PeerId peer) {
-    var earlier = abandoned.getOrDefault(id, new TreeMap<>()).ceilingEntry(Replica.numberOf(peer));
+  private GroupHistory historyOf(int id, ReplicaId peer) {
+    var earlier = abandoned.getOrDefault(id, new TreeMap<>()).ceilingEntry(peer.number());
     return earlier != null ? earlier.getValue() : group(id);
   }
 
-  Optional<Replica> replicaOf(NodeImpl raft) {
-    return Optional.ofNullable(replicas.get(raft));
+  Optional<Replica> replicaOf(Outline log) {
+    return Optional.ofNullable(replicas.get(log));
   }
 
-  Optional<Replica> replicaOf(LogManager log) {
-    return Optional.ofNullable(
-        byLog.computeIfAbsent(
-            log,
-            _ ->
-                replicas.values().stream()
-                    .filter(it -> log.equals(it.log()))
-                    .findAny()
-                    .orElse(null)));
-  }
-
-  void opens(NodeImpl raft) {
-    int id = Integer.parseInt(raft.getGroupId().replace("group-", ""));
-    GroupHistory group = historyOf(id, raft.getNodeId().getPeerId());
-    var replica = new Replica(group, cluster.node(Scheduler.currentProcess().name()), raft);
+  void opens(ReplicaContext context, Raft raft) {
+    int id = context.group();
+    GroupHistory group = historyOf(id, context.self());
+    var replica =
+        new Replica(group, cluster.node(Scheduler.currentProcess().name()), context.self(), raft);
     trace.event("%s: %s opens", group, replica);
     if (group.hasRetired(replica.peer) && !map.names(group.id, replica.node)) {
       trace.count(RarePath.OLD_DISK_REVIVED_A_REPLICA);
     }
-    replicas.put(raft, replica);
+    replicas.put(raft.log(), replica);
     latestReplicas.put(new Seat(id, replica.node.id()), replica);
     group.opened(replica);
   }
 
-  void closes(NodeImpl raft) {
-    Replica replica = replicas.get(raft);
+  void closes(Raft raft) {
+    Replica replica = replicas.get(raft.log());
     if (replica != null && replica.group.running.contains(replica)) {
       trace.event("%s: %s closes", replica.group, replica);
       replica.group.closed(replica);
@@ -189,6 +181,5 @@ public final class Observer {
     }
     groups.values().forEach(group -> group.processEnded(node));
     replicas.values().removeIf(replica -> replica.node.equals(node));
-    byLog.values().removeIf(replica -> replica.node.equals(node));
   }
 }

@@ -1,7 +1,7 @@
 package io.tenure.schedules.check;
 
-import com.alipay.sofa.jraft.entity.PeerId;
 import io.tenure.cluster.Layout;
+import io.tenure.raft.ReplicaId;
 import io.tenure.schedules.cluster.Cluster;
 import io.tenure.schedules.cluster.Node;
 import io.tenure.schedules.jvm.Clock;
@@ -38,7 +38,7 @@ public final class ProgressCheck {
 
   private static final Duration LIMIT_FOR_SHRINKING = Duration.ofSeconds(20);
 
-  private record Quorum(List<PeerId> peers, long sinceNanos) {}
+  private record Quorum(List<ReplicaId> peers, long sinceNanos) {}
 
   private final Cluster cluster;
   private final Observer observer;
@@ -105,7 +105,7 @@ public final class ProgressCheck {
           Violation.NO_PROGRESS,
           "%s have been fit to serve since %s s, and nothing was acknowledged after %s s; %s"
               .formatted(
-                  quorum.peers.stream().map(Replica::nameOf).toList(),
+                  quorum.peers,
                   Trace.seconds(quorum.sinceNanos),
                   Trace.seconds(group.register.acknowledgedNanos()),
                   group.describe()));
@@ -146,13 +146,13 @@ public final class ProgressCheck {
   }
 
   private List<Quorum> quorumsOf(GroupHistory group, ToLongFunction<Route> connectedSinceNanos) {
-    List<PeerId> candidates =
+    List<ReplicaId> candidates =
         group.letInNanos.keySet().stream().filter(group.voters.all()::contains).toList();
     List<Quorum> quorums = new ArrayList<>();
-    for (List<PeerId> peers : subsetsOf(candidates)) {
+    for (List<ReplicaId> peers : subsetsOf(candidates)) {
       if (group.voters.isQuorum(peers)) {
         long sinceNanos = togetherSinceNanos(group, peers, connectedSinceNanos);
-        for (PeerId peer : peers) {
+        for (ReplicaId peer : peers) {
           sinceNanos = Math.max(sinceNanos, group.letInNanos.get(peer));
         }
         quorums.add(new Quorum(peers, sinceNanos));
@@ -162,9 +162,9 @@ public final class ProgressCheck {
   }
 
   private Quorum allVoters(GroupHistory group) {
-    List<PeerId> peers = List.copyOf(group.voters.all());
+    List<ReplicaId> peers = List.copyOf(group.voters.all());
     long sinceNanos = togetherSinceNanos(group, peers, Route::clearSinceNanos);
-    for (PeerId peer : peers) {
+    for (ReplicaId peer : peers) {
       sinceNanos = Math.max(sinceNanos, group.runningSinceNanos(peer));
     }
     if (!group.voters.areInEveryQuorum(group.letInNanos.keySet())) {
@@ -183,7 +183,7 @@ public final class ProgressCheck {
     if (!group.isOfTheMap()) {
       Quorum coordinators =
           steadiestQuorum(observer.group(Layout.MAP_GROUP), Route::clearSinceNanos);
-      coordinators.peers.forEach(peer -> needed.add(peer.getIp()));
+      coordinators.peers.forEach(peer -> needed.add(peer.node()));
       sinceNanos = coordinators.sinceNanos;
     }
     List<Node> nodes = needed.stream().map(cluster::node).toList();
@@ -191,7 +191,7 @@ public final class ProgressCheck {
   }
 
   private long togetherSinceNanos(
-      GroupHistory group, List<PeerId> peers, ToLongFunction<Route> connectedSinceNanos) {
+      GroupHistory group, List<ReplicaId> peers, ToLongFunction<Route> connectedSinceNanos) {
     List<Node> nodes = peers.stream().map(this::nodeOf).toList();
     return Math.max(group.voters.changedNanos(), togetherSinceNanos(nodes, connectedSinceNanos));
   }
@@ -225,8 +225,8 @@ public final class ProgressCheck {
     }
   }
 
-  private Node nodeOf(PeerId peer) {
-    return cluster.node(peer.getIp());
+  private Node nodeOf(ReplicaId peer) {
+    return cluster.node(peer.node());
   }
 
   private static boolean hasLasted(long sinceNanos, Duration time) {

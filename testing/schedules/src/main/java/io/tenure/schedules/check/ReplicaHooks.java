@@ -1,17 +1,17 @@
 package io.tenure.schedules.check;
 
-import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.entity.LogEntry;
-import com.alipay.sofa.jraft.storage.LogManager;
 import io.tenure.group.Machine;
 import io.tenure.raft.ReplicaContext;
+import io.tenure.raft.core.Entry;
+import io.tenure.raft.core.Outline;
+import io.tenure.raft.core.Raft;
 import io.tenure.schedules.jvm.Clock;
 import io.tenure.schedules.trace.RarePath;
 import io.tenure.wire.CheckpointMessage;
 import java.lang.reflect.Field;
-import java.util.List;
+import java.util.Optional;
 
-/** What patched code calls to be watched. No hook blocks, or takes any of JRaft's locks. */
+/** What patched code calls to be watched. No hook blocks, or takes a lock. */
 public final class ReplicaHooks {
   static Observer observer;
 
@@ -21,21 +21,31 @@ public final class ReplicaHooks {
     return new AuditedMachine(observer, factory, parts);
   }
 
-  public static void opens(NodeImpl raft) {
-    observer.opens(raft);
+  /** Its Raft has been made, and nothing has happened to that yet. */
+  public static void opens(Object applier) {
+    Object engine = read(applier, "engine");
+    observer.opens((ReplicaContext) read(engine, "context"), (Raft) read(engine, "raft"));
   }
 
-  public static void closes(NodeImpl raft) {
+  public static void closes(Raft raft) {
     observer.closes(raft);
   }
 
-  public static void becomesLeader(NodeImpl raft) {
-    observer.replicaOf(raft).ifPresent(replica -> replica.group.becomesLeader(replica));
+  public static void becomesLeader(Object roles) {
+    replicaOfRoles(roles).ifPresent(replica -> replica.group.becomesLeader(replica));
   }
 
-  public static void isHandedLeadership(NodeImpl raft) {
-    observer.replicaOf(raft).ifPresent(replica -> replica.group.handOverNanos = Clock.nowNanos());
+  public static void isHandedLeadership(Object roles) {
+    replicaOfRoles(roles).ifPresent(replica -> replica.group.handOverNanos = Clock.nowNanos());
     observer.trace.count(RarePath.LEADERSHIP_HANDED_OVER);
+  }
+
+  private static Optional<Replica> replicaOfRoles(Object roles) {
+    return observer.replicaOf((Outline) read(read(read(roles, "seat"), "log"), "outline"));
+  }
+
+  private static Optional<Replica> replicaOfEnginePart(Object part) {
+    return observer.replicaOf(((Raft) read(read(part, "engine"), "raft")).log());
   }
 
   public static void beginsDownload(Object download, CheckpointMessage.Listing listing) {
@@ -55,12 +65,13 @@ public final class ReplicaHooks {
     }
   }
 
-  public static void isOfferedCheckpoint(NodeImpl raft) {
-    observer.replicaOf(raft).ifPresent(observer::isOfferedCheckpoint);
+  public static void isOfferedCheckpoint(Object transfers) {
+    replicaOfEnginePart(transfers).ifPresent(observer::isOfferedCheckpoint);
   }
 
-  public static void appends(LogManager log, List<LogEntry> entries) {
-    observer.replicaOf(log).ifPresent(replica -> replica.group.appended(replica, entries));
+  /** The entries that a replica finds on its disk come by before it is known, and do not count. */
+  public static void appends(Outline log, Entry entry) {
+    observer.replicaOf(log).ifPresent(replica -> replica.group.appended(replica, entry));
   }
 
   public static void stopsInOrder() {
@@ -71,12 +82,8 @@ public final class ReplicaHooks {
     observer.trace.count(RarePath.LOG_TAIL_DROPPED);
   }
 
-  /** JRaft reads an entry here once it takes it to be committed, and is about to apply it. */
-  public static LogEntry readCommitted(LogManager log, long index) {
-    LogEntry entry = log.getEntry(index);
-    if (entry != null) {
-      observer.replicaOf(log).ifPresent(replica -> replica.group.committed(replica, entry));
-    }
-    return entry;
+  /** The replica takes the entry to be committed, and is about to apply it. */
+  public static void applies(Object applier, Entry entry) {
+    replicaOfEnginePart(applier).ifPresent(replica -> replica.group.committed(replica, entry));
   }
 }

@@ -1,6 +1,6 @@
 package io.tenure.schedules.check;
 
-import com.alipay.sofa.jraft.entity.PeerId;
+import io.tenure.raft.ReplicaId;
 import io.tenure.schedules.cluster.Cluster;
 import io.tenure.schedules.cluster.Node;
 import io.tenure.schedules.jvm.Clock;
@@ -75,7 +75,7 @@ public final class StabilityCheck {
    * quorum needs it, its fault lasts until then. This excuses no group that has already settled.
    */
   private static boolean lacksOpenQuorum(GroupHistory group) {
-    Set<PeerId> unopened = new HashSet<>(group.voters.all());
+    Set<ReplicaId> unopened = new HashSet<>(group.voters.all());
     group.running.forEach(replica -> unopened.remove(replica.peer));
     return !unopened.isEmpty() && group.voters.areInEveryQuorum(unopened);
   }
@@ -88,7 +88,7 @@ public final class StabilityCheck {
       return Clock.nowNanos();
     }
     long nanos = Math.max(group.handOverNanos, group.voters.changedNanos());
-    List<Node> nodes = group.voters.all().stream().map(PeerId::getIp).map(cluster::node).toList();
+    List<Node> nodes = group.voters.all().stream().map(ReplicaId::node).map(cluster::node).toList();
     for (Node node : nodes) {
       nanos = Math.max(nanos, node.steadySinceNanos());
       for (Node other : nodes) {

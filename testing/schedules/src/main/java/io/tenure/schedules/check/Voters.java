@@ -1,9 +1,8 @@
 package io.tenure.schedules.check;
 
-import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
-import com.alipay.sofa.jraft.entity.LogEntry;
-import com.alipay.sofa.jraft.entity.LogId;
-import com.alipay.sofa.jraft.entity.PeerId;
+import io.tenure.raft.ReplicaId;
+import io.tenure.raft.core.Entry;
+import io.tenure.raft.core.Position;
 import io.tenure.schedules.jvm.Clock;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,23 +15,23 @@ import java.util.Set;
  * could still commit, the voters on both sides of it count.
  */
 final class Voters {
-  private final List<LogEntry> pending = new ArrayList<>();
-  private LogEntry committed;
-  private LogId lastCommitted = new LogId(0, 0);
-  private Set<Set<PeerId>> sets = Set.of();
+  private final List<Entry> pending = new ArrayList<>();
+  private Entry committed;
+  private Position lastCommitted = Position.EMPTY;
+  private Set<Set<ReplicaId>> sets = Set.of();
   private long changedNanos;
 
-  void appended(LogEntry entry) {
-    if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
+  void appended(Entry entry) {
+    if (entry.namesVoters()) {
       pending.add(entry);
       update();
     }
   }
 
   /** Call this for each entry, as it is first known to be committed. */
-  void committed(LogEntry entry) {
-    lastCommitted = entry.getId().copy();
-    if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
+  void committed(Entry entry) {
+    lastCommitted = new Position(entry.term(), entry.index());
+    if (entry.namesVoters()) {
       committed = entry;
     }
     if (!pending.isEmpty()) {
@@ -41,18 +40,18 @@ final class Voters {
   }
 
   /** The newest voters that are committed. None before the group's first commit. */
-  List<PeerId> newest() {
-    return committed == null ? List.of() : committed.getPeers();
+  List<ReplicaId> newest() {
+    return committed == null ? List.of() : committed.voters().current();
   }
 
-  Set<PeerId> all() {
-    Set<PeerId> all = new HashSet<>();
+  Set<ReplicaId> all() {
+    Set<ReplicaId> all = new HashSet<>();
     sets.forEach(all::addAll);
     return all;
   }
 
   boolean includeNode(String node) {
-    return all().stream().anyMatch(peer -> peer.getIp().equals(node));
+    return all().stream().anyMatch(peer -> peer.node().equals(node));
   }
 
   boolean areChanging() {
@@ -64,12 +63,12 @@ final class Voters {
   }
 
   /** Whether every quorum has one of these in it. */
-  boolean areInEveryQuorum(Collection<PeerId> peers) {
+  boolean areInEveryQuorum(Collection<ReplicaId> peers) {
     return sets.stream()
         .allMatch(set -> 2 * set.stream().filter(it -> !peers.contains(it)).count() <= set.size());
   }
 
-  boolean isQuorum(Collection<PeerId> peers) {
+  boolean isQuorum(Collection<ReplicaId> peers) {
     return committed != null
         && sets.stream()
             .allMatch(set -> 2 * set.stream().filter(peers::contains).count() > set.size());
@@ -77,7 +76,7 @@ final class Voters {
 
   private void update() {
     pending.removeIf(this::isDecided);
-    Set<Set<PeerId>> now = new HashSet<>();
+    Set<Set<ReplicaId>> now = new HashSet<>();
     pending.forEach(entry -> addSets(entry, now));
     if (committed != null) {
       addSets(committed, now);
@@ -88,24 +87,21 @@ final class Voters {
     }
   }
 
-  /** A leader's entry has the index 0 for a moment, until its log gives it one. */
-  private boolean isDecided(LogEntry entry) {
-    long index = entry.getId().getIndex();
-    return entry.getId().getTerm() < lastCommitted.getTerm()
-        || (index != 0 && index <= lastCommitted.getIndex());
+  private boolean isDecided(Entry entry) {
+    return entry.term() < lastCommitted.term() || entry.index() <= lastCommitted.index();
   }
 
-  private static void addSets(LogEntry entry, Set<Set<PeerId>> sets) {
-    sets.add(Set.copyOf(entry.getPeers()));
-    if (entry.getOldPeers() != null && !entry.getOldPeers().isEmpty()) {
-      sets.add(Set.copyOf(entry.getOldPeers()));
+  private static void addSets(Entry entry, Set<Set<ReplicaId>> sets) {
+    sets.add(Set.copyOf(entry.voters().current()));
+    if (entry.voters().areChanging()) {
+      sets.add(Set.copyOf(entry.voters().old()));
     }
   }
 
   @Override
   public String toString() {
     return sets.stream()
-        .map(set -> set.stream().map(Replica::nameOf).sorted().toList().toString())
+        .map(set -> set.stream().map(ReplicaId::toString).sorted().toList().toString())
         .sorted()
         .reduce((first, second) -> first + " and " + second)
         .orElse("[]");

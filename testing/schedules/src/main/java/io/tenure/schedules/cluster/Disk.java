@@ -1,6 +1,7 @@
 package io.tenure.schedules.cluster;
 
 import io.tenure.kv.Folders;
+import io.tenure.raft.log.RecordPlaces;
 import io.tenure.schedules.jvm.Clock;
 import io.tenure.schedules.jvm.Scheduler;
 import java.io.File;
@@ -33,6 +34,7 @@ public final class Disk {
   Duration exactSync;
 
   final OpenFiles openFiles = new OpenFiles();
+  Overwrites overwrites = new Overwrites();
   private final Path home;
   private final Duration usualSync;
   private final RandomGenerator random;
@@ -86,8 +88,11 @@ public final class Disk {
 
   private void flipABitIn(Path file) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
-    if (bytes.length > 0) {
-      bytes[random.nextInt(Math.max(0, bytes.length - NEAR_THE_END_BYTES), bytes.length)] ^= 1;
+    var records = new RecordPlaces(file);
+    int total = records.totalBytes();
+    if (total > 0) {
+      int before = random.nextInt(Math.max(0, total - NEAR_THE_END_BYTES), total);
+      bytes[records.offsetAfter(before)] ^= 1;
       Files.write(file, bytes, StandardOpenOption.WRITE);
     }
   }
@@ -98,7 +103,7 @@ public final class Disk {
   }
 
   private static long replicatedBytes(File file) {
-    File[] children = file.listFiles(child -> !child.getName().equals("table"));
+    File[] children = file.listFiles(child -> !List.of("table", "spare").contains(child.getName()));
     return children == null
         ? file.length()
         : Stream.of(children).mapToLong(Disk::replicatedBytes).sum();
@@ -111,9 +116,11 @@ public final class Disk {
   /** Blocks for as long as the sync takes. */
   void sync(Path file) throws IOException {
     var atStart = SyncedSizes.stateOf(file);
+    var covered = overwrites.of(file);
     long usualNanos = (isSlow() ? SLOW_SYNC : usualSync).toNanos();
     Duration drawn = Duration.ofNanos(random.nextLong(usualNanos / 2, usualNanos * 2));
     Scheduler.sleep(exactSync != null ? exactSync : drawn);
+    overwrites.synced(covered);
     var atEnd = SyncedSizes.stateOf(file);
     if (atStart.isPresent() && atEnd.isPresent()) {
       syncedSizes.synced(file, atStart.get(), atEnd.get());
@@ -122,7 +129,7 @@ public final class Disk {
 
   /** Returns how many bytes were lost. */
   long dropUnsynced() {
-    return syncedSizes.dropUnsynced(random);
+    return overwrites.dropUnsynced(random) + syncedSizes.dropUnsynced(random);
   }
 
   Path mount() {
@@ -135,6 +142,7 @@ public final class Disk {
     delete(folder);
     folder = next;
     syncedSizes = new SyncedSizes();
+    overwrites = new Overwrites();
   }
 
   private Path nextFolder() {

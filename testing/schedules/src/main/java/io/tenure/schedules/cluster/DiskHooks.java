@@ -3,10 +3,12 @@ package io.tenure.schedules.cluster;
 import io.tenure.schedules.jvm.Scheduler;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.function.Function;
 import org.rocksdb.Checkpoint;
@@ -38,7 +40,16 @@ public final class DiskHooks {
     disk().sync(pathOf(channel));
   }
 
+  public static int write(FileChannel channel, ByteBuffer bytes, long offset) throws IOException {
+    disk().overwrites.note(pathOf(channel), offset, bytes.remaining());
+    return channel.write(bytes, offset);
+  }
+
+  /** Refuses writes that sync by themselves, as a file system may, since those take real time. */
   public static FileChannel openFile(Path path, OpenOption... options) throws IOException {
+    if (List.of(options).contains(StandardOpenOption.DSYNC)) {
+      throw new UnsupportedOperationException("DSYNC");
+    }
     return disk().openFiles.add(FileChannel.open(path, options));
   }
 

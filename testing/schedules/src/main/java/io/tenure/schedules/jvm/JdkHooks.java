@@ -61,6 +61,11 @@ public final class JdkHooks {
     lock.lock();
   }
 
+  /** For threads that meet without a lock. */
+  public static void perhapsPreempt() {
+    Scheduler.perhapsPreempt();
+  }
+
   public static void fillWithEntropy(Object secureRandom, byte[] bytes) {
     Scheduler.random().nextBytes(bytes);
   }
@@ -98,10 +103,6 @@ public final class JdkHooks {
   }
 
   public static void doNothing() {}
-
-  public static boolean returnTrue() {
-    return true;
-  }
 
   public static boolean returnFalse() {
     return false;

@@ -2,8 +2,6 @@ package io.tenure.schedules.patch;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
 
-import com.alipay.sofa.jraft.Node;
-import com.lmax.disruptor.RingBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.Ticker;
@@ -32,7 +30,7 @@ public final class PatchedClasses {
 
   /** One class of each jar that holds code which reads a clock or is patched otherwise. */
   private static final List<Class<?>> LIBRARIES =
-      List.of(Main.class, Node.class, RingBuffer.class, Channel.class, ByteBuf.class, Ticker.class);
+      List.of(Main.class, Channel.class, ByteBuf.class, Ticker.class);
 
   /** The copies are run without verification, so their stack maps need no true class hierarchy. */
   private static final ClassFile CLASS_FILES =

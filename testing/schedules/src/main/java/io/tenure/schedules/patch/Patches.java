@@ -21,13 +21,12 @@ import java.util.stream.Stream;
 
 /**
  * Every way in which a simulated node differs from a real one. None changes a decision of the
- * server or of JRaft: they replace what lies below those, or only watch.
+ * server: they replace what lies below it, or only watch.
  */
 final class Patches {
   private static final String ANY = ".*";
   private static final String SERVER = "io/tenure/.*";
-  private static final String JRAFT = "com/alipay/sofa/jraft/";
-  private static final String RAFT_NODE = JRAFT + "core/NodeImpl";
+  private static final String RAFT = "io/tenure/raft/";
   private static final String VIRTUAL_THREAD = "java/lang/VirtualThread";
 
   private Patches() {}
@@ -60,9 +59,9 @@ final class Patches {
         replaceMethod("java/lang/ThreadBuilders$PlatformThreadFactory", newThread, simulated),
         replaceMethod("java/util/concurrent/Executors$DefaultThreadFactory", newThread, simulated),
         replaceMethod("io/netty/util/concurrent/DefaultThreadFactory", newThread, simulated),
-        replaceMethod(JRAFT + "util/NamedThreadFactory", newThread, simulated),
-        redirectCalls(
-            SERVER + "|" + JRAFT + ANY, "java/util/concurrent/locks/Lock.lock\\(", jdk("lock")),
+        redirectCalls(SERVER, "java/util/concurrent/locks/Lock.lock\\(", jdk("lock")),
+        watchMethod(RAFT + "ReplicaLoop", "perform(", jdk("perhapsPreempt")),
+        watchMethod(RAFT + "Applier", "tryToStep(", jdk("perhapsPreempt")),
         watchMethod("java/lang/Thread", "start(", jdk("refuseRealThread")),
         replaceMethod(VIRTUAL_THREAD, "unblockVirtualThreads(", jdk("doNothing")),
         replaceMethod(VIRTUAL_THREAD, "parkOnCarrierThread(", jdk("refuseToBlockScheduler")));
@@ -98,16 +97,11 @@ final class Patches {
             "java/util/concurrent/ForkJoinPool",
             "execute(Ljava/lang/Runnable;)",
             jdk("startThread")),
-        redirectCalls(
-            JRAFT + ANY,
-            ".*/ScheduledExecutorService.schedule\\(Ljava/lang/Runnable",
-            jdk("scheduleOnNewThread")),
         replaceMethod("java/util/concurrent/CompletableFuture", "arrangeTimeout(", jdk("timeOut")),
         redirectCalls(
             SERVER,
             ".*/CompletableFuture.delayedExecutor\\(JLjava/util/concurrent/TimeUnit;\\)",
-            jdk("delayedExecutor")),
-        replaceMethod(JRAFT + "NodeManager", "add(", jdk("returnTrue")));
+            jdk("delayedExecutor")));
   }
 
   /** With Netty's native transport turned off, these are what the server asks for. */
@@ -124,9 +118,12 @@ final class Patches {
 
   private static List<Patch> disks() {
     return List.of(
-        redirectCalls(
-            SERVER + "|" + JRAFT + ANY, ".*/FileChannel.force", Hook.of(DiskHooks.class, "sync")),
+        redirectCalls(SERVER, ".*/FileChannel.force", Hook.of(DiskHooks.class, "sync")),
         redirectCalls(SERVER, ".*/FileChannel.open\\(", Hook.of(DiskHooks.class, "openFile")),
+        redirectCalls(
+            "io/tenure/raft/log/BlockWriter.*",
+            ".*/FileChannel.write\\(",
+            Hook.of(DiskHooks.class, "write")),
         substituteClass("io/tenure/raft/.*", "java/io/RandomAccessFile", TrackedFile.class),
         redirectCalls(SERVER, "org/rocksdb/RocksDB.open\\(", Hook.of(DiskHooks.class, "openTable")),
         redirectCalls(
@@ -140,23 +137,22 @@ final class Patches {
   }
 
   private static List<Patch> observation() {
-    String log = JRAFT + "storage/impl/LogManagerImpl";
+
     return List.of(
         // A machine may wrap others, and only the outermost is audited.
         redirectCalls(
             "io/tenure/raft/Applier", ".*/Machine\\$Factory.create", replica("createMachine")),
         watchMethod("io/tenure/node/Node", "handOver(", replica("stopsInOrder")),
-        watchMethod(RAFT_NODE, "init(Lcom/", replica("opens")),
-        watchMethod(RAFT_NODE, "shutdown(Lcom/", replica("closes")),
-        watchMethod(RAFT_NODE, "becomeLeader(", replica("becomesLeader")),
-        watchMethod(RAFT_NODE, "handleTimeoutNowRequest(", replica("isHandedLeadership")),
-        watchMethod(RAFT_NODE, "handleInstallSnapshot(", replica("isOfferedCheckpoint")),
+        watchMethod(RAFT + "Applier", "start(", replica("opens")),
+        watchMethod(RAFT + "core/Raft", "close(", replica("closes")),
+        watchMethod(RAFT + "core/Roles", "lead(", replica("becomesLeader")),
+        watchMethod(RAFT + "core/Roles", "toldToStand(", replica("isHandedLeadership")),
         watchMethod(
-            "io/tenure/raft/snapshot/CheckpointDownload", "fetch(", replica("beginsDownload")),
-        watchMethod(log, "appendEntries(", replica("appends")),
-        watchMethod(log, "unsafeTruncateSuffix(", replica("dropsTail")),
-        redirectCalls(
-            JRAFT + "core/IteratorImpl", ".*/LogManager.getEntry", replica("readCommitted")));
+            RAFT + "snapshot/CheckpointTransfers", "install(", replica("isOfferedCheckpoint")),
+        watchMethod(RAFT + "snapshot/CheckpointDownload", "fetch(", replica("beginsDownload")),
+        watchMethod(RAFT + "core/Outline", "add(", replica("appends")),
+        watchMethod(RAFT + "core/ReplicaLog", "truncateFrom(", replica("dropsTail")),
+        watchMethod(RAFT + "Applier", "pass(", replica("applies")));
   }
 
   private static Hook jdk(String name) {

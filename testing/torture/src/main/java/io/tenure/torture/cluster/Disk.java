@@ -19,6 +19,8 @@ import java.util.stream.Stream;
 /** What can happen to the data folder of a node that is not running. */
 public record Disk(Path folder) {
   private static final String SYNCED = "synced";
+  private static final String ID = "id";
+  private static final int SECTOR_BYTES = 512;
 
   public void wipe() {
     Folders.emptied(folder);
@@ -33,16 +35,18 @@ public record Disk(Path folder) {
   }
 
   /**
-   * Cuts each file back to somewhere between what was synced and what was written, and returns the
-   * bytes lost. Names are spared: a folder that was never synced goes unnoticed.
+   * Undoes or tears each overwrite that was not synced, and cuts each file back to somewhere
+   * between what was synced and what was written. Returns the bytes lost. Names are spared: a
+   * folder that was never synced goes unnoticed.
    */
   public long dropUnsynced(RandomGenerator random) throws IOException {
     // Without extended attributes the shim notes nothing, and every file would look unsynced.
     Files.setAttribute(folder, "user:probe", new byte[1]);
     long lostBytes = 0;
     for (Path path : files()) {
+      lostBytes += undoOverwrites(path, random);
       long size = Files.size(path);
-      long synced = syncedBytes(path);
+      long synced = noted(path, SYNCED);
       if (synced < size) {
         long kept = random.nextBoolean() ? synced : random.nextLong(synced, size);
         try (var file = new RandomAccessFile(path.toFile(), "rw")) {
@@ -51,20 +55,77 @@ public record Disk(Path folder) {
         lostBytes += size - kept;
       }
     }
+    Folders.emptied(formerContents());
     return lostBytes;
+  }
+
+  private long undoOverwrites(Path path, RandomGenerator random) throws IOException {
+    long id = noted(path, ID);
+    if (id == 0 || Files.notExists(formerContents())) {
+      return 0;
+    }
+    long lostBytes = 0;
+    try (Stream<Path> all = Files.list(formerContents());
+        var file = new RandomAccessFile(path.toFile(), "rw")) {
+      for (Path kept : all.sorted().toList().reversed()) {
+        String[] name = kept.getFileName().toString().split("-", -1);
+        if (Long.parseLong(name[0]) == id) {
+          lostBytes += undo(file, Long.parseLong(name[2]), Files.readAllBytes(kept), random);
+        }
+      }
+    }
+    return lostBytes;
+  }
+
+  /** Either none of a write has reached the disk, or any of its sectors may have. */
+  private static long undo(
+      RandomAccessFile file, long offset, byte[] former, RandomGenerator random)
+      throws IOException {
+    boolean isTorn = random.nextBoolean();
+    long bytes = Math.min(former.length, file.length() - offset);
+    long lostBytes = 0;
+    for (int at = 0; at < bytes; at += SECTOR_BYTES) {
+      if (!isTorn || random.nextBoolean()) {
+        int count = (int) Math.min(SECTOR_BYTES, bytes - at);
+        file.seek(offset + at);
+        file.write(former, at, count);
+        lostBytes += count;
+      }
+    }
+    return lostBytes;
+  }
+
+  /** Where the shim keeps what unsynced writes have replaced. */
+  private Path formerContents() {
+    return folder.resolve(".unsynced");
+  }
+
+  private static boolean isOfRaftLog(Path path) {
+    return path.getParent().endsWith("log") && path.toString().endsWith(".log");
+  }
+
+  /** In a log, only the records count. */
+  private static long anyOffsetIn(Path path, RandomGenerator random) throws IOException {
+    if (!isOfRaftLog(path)) {
+      return random.nextLong(Files.size(path) - 16);
+    }
+    int[] offsets = LogLayout.recordOffsets(path);
+    return offsets[(int) random.nextLong(Math.max(1, offsets.length - 16))];
   }
 
   /** Ends the newest file of each Raft log in mid-record, and returns how many there were. */
   public int tearLogTails(RandomGenerator random) throws IOException {
     Map<Path, Path> newest = new TreeMap<>();
     for (Path path : files()) {
-      if (path.getParent().endsWith("log") && path.toString().endsWith(".log")) {
+      if (isOfRaftLog(path)) {
         newest.put(path.getParent(), path);
       }
     }
     for (Path path : newest.values()) {
       try (var file = new RandomAccessFile(path.toFile(), "rw")) {
-        file.setLength(Math.max(0, file.length() - random.nextInt(1, 300)));
+        int[] offsets = LogLayout.recordOffsets(path);
+        int keptBytes = offsets.length - random.nextInt(1, 300);
+        file.setLength(keptBytes > 0 ? offsets[keptBytes] : 0);
         file.seek(file.length());
         file.write(noise(random.nextBoolean() ? 0 : random.nextInt(1, 100), random));
       }
@@ -83,7 +144,7 @@ public record Disk(Path folder) {
         random.ints(3, 0, candidates.size()).distinct().mapToObj(candidates::get).toList();
     for (Path path : victims) {
       try (var file = new RandomAccessFile(path.toFile(), "rw")) {
-        file.seek(random.nextLong(file.length() - 16));
+        file.seek(anyOffsetIn(path, random));
         file.write(noise(16, random));
       }
     }
@@ -100,16 +161,17 @@ public record Disk(Path folder) {
       return paths
           .filter(Files::isRegularFile)
           .filter(path -> !path.getFileName().toString().startsWith("stalls.log"))
+          .filter(path -> !path.startsWith(formerContents()))
           .sorted()
           .toList();
     }
   }
 
-  private static long syncedBytes(Path path) throws IOException {
+  private static long noted(Path path, String name) throws IOException {
     var attributes = Files.getFileAttributeView(path, UserDefinedFileAttributeView.class);
     ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES).order(ByteOrder.nativeOrder());
-    if (attributes.list().contains(SYNCED)) {
-      attributes.read(SYNCED, bytes);
+    if (attributes.list().contains(name)) {
+      attributes.read(name, bytes);
     }
     return bytes.getLong(0);
   }

@@ -2,10 +2,11 @@
  * Loaded into a node with LD_PRELOAD, to give it a wrong wall clock and a bad disk without root
  * and without touching anyone else's. Shim.java steers it through a file that is mapped here.
  *
- * It also notes on each file how much of it has been synced, so that Disk.java can take the rest
- * away as a power cut would.
+ * It also notes on each file how much of it has been synced, and keeps what an unsynced write has
+ * replaced, so that Disk.java can undo the rest as a power cut would.
  */
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -17,6 +18,7 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/xattr.h>
 #include <time.h>
 #include <unistd.h>
@@ -102,16 +104,6 @@ ssize_t write(int fd, const void *bytes, size_t count) {
   return fails(fd) ? -1 : real(fd, bytes, count);
 }
 
-ssize_t pwrite(int fd, const void *bytes, size_t count, off_t offset) {
-  REAL(pwrite);
-  return fails(fd) ? -1 : real(fd, bytes, count, offset);
-}
-
-ssize_t pwrite64(int fd, const void *bytes, size_t count, off64_t offset) {
-  REAL(pwrite64);
-  return fails(fd) ? -1 : real(fd, bytes, count, offset);
-}
-
 static void note_synced(int fd, int64_t size) {
   static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
   int64_t noted = 0;
@@ -125,12 +117,95 @@ static void note_synced(int fd, int64_t size) {
   pthread_mutex_unlock(&lock);
 }
 
+static int64_t steady_nanos(void) {
+  struct timespec now;
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  return now.tv_sec * 1000000000LL + now.tv_nsec;
+}
+
+/* A number that stays with a file when it is renamed or copied, or 0 if it has none yet. */
+static long long id_of(int fd) {
+  int64_t id = 0;
+  fgetxattr(fd, "user.id", &id, sizeof id);
+  return id;
+}
+
+/*
+ * Saves what a write will replace as `.unsynced/ID-NANOS-OFFSET` in the data folder. Past the file's
+ * end that is zeros, which show if a later write is synced before this one.
+ */
+static void keep_former(int fd, size_t count, off64_t offset, char *kept) {
+  int64_t now = steady_nanos();
+  char link[32], *former = calloc(1, count);
+  fsetxattr(fd, "user.id", &now, sizeof now, XATTR_CREATE);
+  snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+  snprintf(kept, PATH_MAX, "%s/.unsynced", data_folder);
+  mkdir(kept, 0755);
+  snprintf(kept, PATH_MAX, "%s/.unsynced/%lld-%020lld-%lld", data_folder, id_of(fd),
+           (long long)now, (long long)offset);
+  int from = open(link, O_RDONLY | O_CLOEXEC), to = open(kept, O_WRONLY | O_CREAT | O_CLOEXEC, 0644);
+  if (!former || from < 0 || pread64(from, former, count, offset) < 0 ||
+      syscall(SYS_write, to, former, count) != (long)count) {
+    perror("torture shim");
+    _exit(70);
+  }
+  close(from);
+  close(to);
+  free(former);
+}
+
+/* A sync covers the writes to its file that came before it. */
+static void forget_former(int fd, int64_t before_nanos) {
+  char folder[PATH_MAX];
+  long long id = id_of(fd), kept_id, nanos;
+  snprintf(folder, sizeof folder, "%s/.unsynced", data_folder);
+  DIR *all = id ? opendir(folder) : NULL;
+  if (!all) return;
+  for (struct dirent *kept; (kept = readdir(all));) {
+    if (sscanf(kept->d_name, "%lld-%lld", &kept_id, &nanos) == 2 && kept_id == id &&
+        nanos <= before_nanos) {
+      unlinkat(dirfd(all), kept->d_name, 0);
+    }
+  }
+  closedir(all);
+}
+
+static void delay_sync(void) {
+  for (int64_t millis = 0; millis < controls->sync_delay_millis; millis += 10) usleep(10000);
+}
+
+/* With O_DSYNC a write is also a sync, but only of its own bytes. */
+ssize_t pwrite64(int fd, const void *bytes, size_t count, off64_t offset) {
+  REAL(pwrite64);
+  struct stat before;
+  char kept[PATH_MAX];
+  if (!count || !is_data(fd) || fstat(fd, &before) != 0) return real(fd, bytes, count, offset);
+  if (fails(fd)) return -1;
+  int syncs = fcntl(fd, F_GETFL) & O_DSYNC;
+  if (syncs || offset < before.st_size) keep_former(fd, count, offset, kept);
+  ssize_t written = real(fd, bytes, count, offset);
+  if (!syncs || written < 0) return written;
+  delay_sync();
+  if (fails(fd)) return -1;
+  note_synced(fd, offset + written);
+  unlink(kept);
+  return written;
+}
+
+ssize_t pwrite(int fd, const void *bytes, size_t count, off_t offset) {
+  return pwrite64(fd, bytes, count, offset);
+}
+
 static int sync_with(int (*real)(int), int fd) {
   struct stat before;
+  int64_t began_nanos = steady_nanos();
   if (!is_data(fd) || fstat(fd, &before) != 0) return real(fd);
-  for (int64_t millis = 0; millis < controls->sync_delay_millis; millis += 10) usleep(10000);
+  delay_sync();
   if (fails(fd) || real(fd) != 0) return -1;
-  if (S_ISREG(before.st_mode)) note_synced(fd, before.st_size);
+  if (S_ISREG(before.st_mode)) {
+    note_synced(fd, before.st_size);
+    forget_former(fd, began_nanos);
+  }
   return 0;
 }
 

@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,6 +42,34 @@ class ShimTest {
         System.out.print(e.getMessage());
       }
     }
+  }
+
+  /** Overwrites a synced file of zeros with ones: a block with O_DSYNC, and then one without. */
+  static final class Overwriter {
+    public static void main(String[] arguments) throws IOException {
+      Path path = Files.write(Path.of(arguments[0]), new byte[2 * 8192]);
+      byte[] ones = new byte[8192];
+      Arrays.fill(ones, (byte) 1);
+      try (var plain = FileChannel.open(path, StandardOpenOption.WRITE);
+          var syncing =
+              FileChannel.open(path, StandardOpenOption.WRITE, StandardOpenOption.DSYNC)) {
+        plain.force(false);
+        plain.write(ByteBuffer.wrap(ones), ones.length);
+        syncing.write(ByteBuffer.wrap(ones), 0);
+      }
+    }
+  }
+
+  @Test
+  void powerLoss_bringsBackWhatAnUnsyncedWriteReplaced_andSparesAWriteThatSyncs()
+      throws IOException {
+    run(Overwriter.class, 0);
+    disk.dropUnsynced(new SplittableRandom(1));
+
+    byte[] bytes = Files.readAllBytes(disk.folder().resolve("file"));
+    assertThat(bytes).hasSize(2 * 8192);
+    assertThat(Arrays.copyOf(bytes, 8192)).containsOnly(1);
+    assertThat(Arrays.copyOfRange(bytes, 8192, bytes.length)).contains(0);
   }
 
   @BeforeEach
@@ -96,9 +128,13 @@ class ShimTest {
   }
 
   private String runGuest(int syncedBytes) throws IOException {
+    return run(Guest.class, syncedBytes);
+  }
+
+  private String run(Class<?> guest, int syncedBytes) throws IOException {
     var command = new ArrayList<>(shim.launcher(disk.folder()));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(List.of("-cp", "target/test-classes", Guest.class.getName()));
+    command.addAll(List.of("-cp", "target/test-classes", guest.getName()));
     command.add(disk.folder().resolve("file").toString());
     command.add(Integer.toString(syncedBytes));
     return new String(new ProcessBuilder(command).start().getInputStream().readAllBytes(), UTF_8);

@@ -1,0 +1,115 @@
+package io.tenure.raft.log;
+
+import com.google.protobuf.ByteString;
+import com.sun.management.OperatingSystemMXBean;
+import io.tenure.kv.Folders;
+import io.tenure.raft.FailureLatch;
+import io.tenure.raft.core.Entry;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Measures what one node's logs cost, for journal/overwritten-log.md. Its argument is a folder.
+ *
+ * <p>Each group takes an entry every 4 ms. The node is the near follower of a third of them, and
+ * syncs those at once. It leads another third, whose syncs may wait 10 ms, and gets the rest in
+ * bunches 24 ms apart.
+ */
+final class LogCost {
+  private static final int BYTES_PER_SECOND = 7_500_000;
+  private static final int ENTRY_EVERY_MILLIS = 4;
+  private static final int BUNCH_EVERY_MILLIS = 24;
+  private static final int KEPT_BYTES = 8 << 20;
+  private static final int MEASURED_MILLIS = 4000;
+  private static final int WARM_UP_MILLIS = 3000;
+  private static final long MILLI_NANOS = 1_000_000;
+
+  private enum Design {
+    APPENDED,
+    OVERWRITTEN,
+    ONE_FOR_ALL
+  }
+
+  private final List<EntryLog> logs = new ArrayList<>();
+  private final long[] lastIndexes;
+  private final int groups;
+  private final ByteString data;
+
+  private LogCost(Path folder, Design design, int groups, ExecutorService background)
+      throws IOException {
+    this.groups = groups;
+    this.data =
+        ByteString.copyFrom(new byte[BYTES_PER_SECOND / 1000 * ENTRY_EVERY_MILLIS / groups]);
+    this.lastIndexes = new long[design == Design.ONE_FOR_ALL ? 1 : groups];
+    for (int number = 0; number < lastIndexes.length; number++) {
+      Path replica = folder.resolve(Integer.toString(number));
+      Files.createDirectories(replica.resolve("meta"));
+      var settings = new LogSettings(replica, 16 << 20, () -> design == Design.APPENDED);
+      var latch = new FailureLatch(failure -> System.out.println("failed: " + failure));
+      logs.add(new QueuedLog(settings, 0, latch, background, Duration.ofMillis(2), _ -> {}));
+    }
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    Path folder = Files.createTempDirectory(Path.of(arguments[0]), "log-cost");
+    try (ExecutorService background = Executors.newCachedThreadPool()) {
+      for (int groups : List.of(3, 9, 27)) {
+        for (Design design : Design.values()) {
+          double share = new LogCost(folder, design, groups, background).measure();
+          System.out.printf("%d groups, %s: %.1f%% of a core%n", groups, design, 100 * share);
+          Folders.delete(folder);
+        }
+      }
+    }
+  }
+
+  /** Counts the CPU of all threads but this one. */
+  private double measure() {
+    drive(WARM_UP_MILLIS);
+    long startNanos = othersCpuNanos();
+    drive(MEASURED_MILLIS);
+    long usedNanos = othersCpuNanos() - startNanos;
+    logs.forEach(EntryLog::close);
+    return (double) usedNanos / (MEASURED_MILLIS * MILLI_NANOS);
+  }
+
+  private static long othersCpuNanos() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime()
+        - ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
+
+  private void drive(int millis) {
+    long startNanos = System.nanoTime();
+    for (int now = 0; now < millis; now++) {
+      LockSupport.parkNanos(startNanos + now * MILLI_NANOS - System.nanoTime());
+      for (int group = 0; group < groups; group++) {
+        boolean isFar = group % 3 == 2;
+        int everyMillis = isFar ? BUNCH_EVERY_MILLIS : ENTRY_EVERY_MILLIS;
+        if ((now + group) % everyMillis == 0) {
+          append(group % logs.size(), everyMillis / ENTRY_EVERY_MILLIS, group % 3 == 1 ? 10 : 0);
+        }
+      }
+    }
+  }
+
+  private void append(int number, int count, int withinMillis) {
+    EntryLog log = logs.get(number);
+    long keptEntries = KEPT_BYTES / data.size();
+    for (int i = 0; i < count; i++) {
+      long index = ++lastIndexes[number];
+      log.append(1, List.of(new Entry(index, 1, Entry.Kind.COMMAND, data)));
+      if (index % keptEntries == 0) {
+        log.dropBefore(index - keptEntries);
+      }
+    }
+    log.sync(withinMillis * MILLI_NANOS, () -> {});
+  }
+}
