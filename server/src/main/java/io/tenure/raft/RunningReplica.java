@@ -486,8 +486,7 @@ final class RunningReplica {
   }
 
   private boolean isFloorSynced() {
-    return engine.raft.syncedIndex()
-        >= Math.min(gate.floor().index(), engine.raft.log().lastIndex());
+    return gate.isFloorSynced(engine.raft.syncedIndex(), engine.raft.log().lastIndex());
   }
 
   private Testimony testimony() {

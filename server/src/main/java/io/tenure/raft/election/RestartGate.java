@@ -117,6 +117,9 @@ public final class RestartGate {
   private boolean wasOpenedByOperator;
   private Position floor = Position.EMPTY;
 
+  /** Where its own log ended when that reached the floor, or -1 until then. */
+  private long indexAtFloor = -1;
+
   /** Who had the floor in the last complete round, unless one was fit to supply it. For status. */
   private List<ReplicaId> doubtfulHolders = List.of();
 
@@ -283,6 +286,14 @@ public final class RestartGate {
   /** What the log of an admitted replica has yet to reach. Empty once it has. */
   public Position floor() {
     return floor;
+  }
+
+  /**
+   * Whether the disk has all that the log has up to the floor. The log reaches the floor in memory,
+   * and a loss of power could still take that back.
+   */
+  public boolean isFloorSynced(long syncedIndex, long lastIndex) {
+    return syncedIndex >= Math.min(mayStand() ? indexAtFloor : floor.index(), lastIndex);
   }
 
   /** What to pass on in answers until it {@link #mayStand}, since its own log does not show it. */
@@ -472,6 +483,9 @@ public final class RestartGate {
     if (!own.standing().log.isBelow(floor)) {
       // From here on its own log holds all that it may have acknowledged, as Raft expects.
       floor = Position.EMPTY;
+      if (admitted && indexAtFloor < 0) {
+        indexAtFloor = own.standing().log.index();
+      }
     }
   }
 

@@ -6,9 +6,11 @@ import io.tenure.raft.FailureLatch;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /**
  * Runs a log's synced writes. On a slow disk an entry would wait for the write before its own, and
@@ -29,8 +31,13 @@ final class GroupCommit {
   private final Executor background;
   private final long slowNanos;
   private final Queue<CompletableFuture<Void>> latest = new ArrayDeque<>();
+
+  /** One for each write that may be under way. They are used in turn. */
+  private final List<Stopwatch> stopwatches =
+      Stream.generate(Stopwatch::new).limit(MOST_AT_ONCE).toList();
+
+  private int turn;
   private volatile CompletableFuture<Void> all = CompletableFuture.completedFuture(null);
-  private volatile long begunNanos;
   private volatile long tookNanos;
 
   /**
@@ -57,8 +64,10 @@ final class GroupCommit {
     if (latest.size() == MOST_AT_ONCE) {
       latest.remove().join();
     }
-    begunNanos = System.nanoTime();
-    CompletableFuture<Void> own = CompletableFuture.runAsync(() -> timeOrBlow(write), background);
+    turn = (turn + 1) % MOST_AT_ONCE;
+    Stopwatch stopwatch = stopwatches.get(turn);
+    CompletableFuture<Void> own =
+        CompletableFuture.runAsync(() -> timeOrBlow(write, stopwatch), background);
     synchronized (this) {
       all = CompletableFuture.allOf(all, own);
       latest.add(all);
@@ -84,7 +93,7 @@ final class GroupCommit {
   }
 
   boolean isStuck() {
-    return !all.isDone() && System.nanoTime() - begunNanos > Stopwatch.STUCK_NANOS;
+    return stopwatches.stream().anyMatch(Stopwatch::isStuck);
   }
 
   private void runOrBlow(Runnable action) {
@@ -95,7 +104,8 @@ final class GroupCommit {
     }
   }
 
-  private void timeOrBlow(Write write) {
+  private void timeOrBlow(Write write, Stopwatch stopwatch) {
+    stopwatch.start();
     runOrBlow(
         () -> {
           try {
@@ -104,6 +114,7 @@ final class GroupCommit {
             throw DiskException.of(e);
           }
         });
+    stopwatch.stop();
   }
 
   private void time(Write write) throws IOException {

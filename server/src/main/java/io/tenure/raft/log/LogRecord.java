@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -32,7 +33,7 @@ record LogRecord(Entry entry, long generation, int sizeBytes) {
   static final int INDEX_OFFSET = 14;
   private static final int TERM_OFFSET = 22;
 
-  private static final Entry.Kind[] KINDS = Entry.Kind.values();
+  private static final List<Entry.Kind> KINDS = List.of(Entry.Kind.values());
 
   static int sizeOf(Entry entry) {
     return OVERHEAD_BYTES + entry.data().size();
@@ -40,7 +41,7 @@ record LogRecord(Entry entry, long generation, int sizeBytes) {
 
   /** The buffer must be little-endian. */
   static void putHeader(ByteBuffer to, Entry entry, long generation) {
-    to.put(MARKER).put((byte) entry.kind().ordinal()).putInt(entry.data().size());
+    to.put(MARKER).put((byte) KINDS.indexOf(entry.kind())).putInt(entry.data().size());
     to.putLong(generation).putLong(entry.index()).putLong(entry.term());
   }
 
@@ -97,7 +98,7 @@ record LogRecord(Entry entry, long generation, int sizeBytes) {
     ByteBuffer fields = ByteBuffer.wrap(record).order(LITTLE_ENDIAN);
     int kind = Byte.toUnsignedInt(record[KIND_OFFSET]);
     if (claimedBytes(record, 0) != record.length
-        || kind >= KINDS.length
+        || kind >= KINDS.size()
         || fields.getInt(record.length - Integer.BYTES) != checksumOf(record)) {
       return null;
     }
@@ -105,7 +106,7 @@ record LogRecord(Entry entry, long generation, int sizeBytes) {
         new Entry(
             fields.getLong(INDEX_OFFSET),
             fields.getLong(TERM_OFFSET),
-            KINDS[kind],
+            KINDS.get(kind),
             UnsafeByteOperations.unsafeWrap(record, HEADER_BYTES, record.length - OVERHEAD_BYTES));
     return new LogRecord(entry, fields.getLong(GENERATION_OFFSET), record.length);
   }

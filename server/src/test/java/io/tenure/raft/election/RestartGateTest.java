@@ -67,6 +67,17 @@ class RestartGateTest {
   }
 
   @Test
+  void itsLogReachesTheFloorInMemory_theFloorIsSyncedOnlyOnceThoseEntriesAre() {
+    hear("a", standing(3, 3, 20, "abc", ""));
+    hear("c", standing(3, 3, 20, "abc", ""));
+
+    gate.update(FOUNDED, restarted(standing(3, 3, 20, "abc", "")));
+
+    assertThat(gate.isFloorSynced(19, 20)).isFalse();
+    assertThat(gate.isFloorSynced(20, 25)).isTrue();
+  }
+
+  @Test
   void answerCarriesAnotherNonce_itIsIgnored() {
     gate.heard(id("a"), 99, witness(standing(2, 2, 10, "abc", "")));
     hear("c", standing(2, 2, 10, "abc", ""));

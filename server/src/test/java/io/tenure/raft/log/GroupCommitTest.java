@@ -1,6 +1,7 @@
 package io.tenure.raft.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.tenure.raft.FailureLatch;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +58,20 @@ class GroupCommitTest {
     begun.getFirst().run();
     quick.join();
     assertThat(begun).hasSize(1);
+  }
+
+  @Test
+  void aSyncHangsAndAnotherBegins_theLogStillCountsAsStuck() {
+    var disk = new CompletableFuture<Void>();
+    syncs.begin(disk::join);
+    Thread.ofPlatform().start(begun.getFirst());
+    await().until(syncs::isStuck);
+
+    append("later");
+
+    assertThat(syncs.isStuck()).isTrue();
+    disk.complete(null);
+    await().until(() -> !syncs.isStuck());
   }
 
   private void append(String name) {
