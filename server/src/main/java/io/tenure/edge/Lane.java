@@ -91,12 +91,10 @@ public final class Lane implements Receiver {
   }
 
   private void admit(Client client, Invocation invocation, Consumer<Result> then) {
-    Consumer<Result> admitted =
-        calls.letIn(client, invocation.object(), invocation.mayWrite(), then);
+    Consumer<Result> admitted = calls.letIn(client, invocation.object(), then);
     if (admitted == null) {
       calls.admission.addWaiting(
-          calls.admission.beginWait(
-              client, invocation.object(), invocation.method(), invocation.mayWrite(), () -> {}),
+          calls.admission.beginWait(client, invocation.object(), invocation.method(), () -> {}),
           WaitingCall.of(
               invocation.arguments().size(), () -> admit(client, invocation, then), then));
     } else if (invocation.fromQuery() && invocation.key().isEmpty()) {

@@ -1,6 +1,5 @@
 package io.tenure.flow;
 
-import io.tenure.wire.Priority;
 import java.time.Duration;
 
 /**
@@ -41,6 +40,7 @@ public final class OverloadDetector {
   private long sliceStartNanos;
   private int lengthAtSliceStart;
   private int servedInSlice;
+  private boolean hasRefusedInSlice;
   private double evidence;
   private boolean isOverloaded;
   private long lastCrowdedNanos;
@@ -75,7 +75,9 @@ public final class OverloadDetector {
     double growth = (double) (length - lengthAtSliceStart) / Math.max(1, servedInSlice);
     double news = delayNanos > targetNanos ? Math.clamp(growth + LEAST_DRAIN, -1, 1) : -1;
     evidence = Math.clamp(evidence + news, 0, ENOUGH_EVIDENCE);
-    lastCrowdedNanos = delayNanos > targetNanos / 2 ? nowNanos : lastCrowdedNanos;
+    // A queue that is short only because calls are refused has not become calm.
+    boolean isCrowded = delayNanos > targetNanos / 2 || hasRefusedInSlice;
+    lastCrowdedNanos = isCrowded ? nowNanos : lastCrowdedNanos;
     boolean isBurst = length <= BURST_CALLS && (willSpeedUp || delayNanos <= BURST_NANOS);
     isOverloaded =
         isOverloaded
@@ -84,6 +86,7 @@ public final class OverloadDetector {
     sliceStartNanos = nowNanos;
     lengthAtSliceStart = length;
     servedInSlice = 0;
+    hasRefusedInSlice = false;
   }
 
   /** There are signs that it is not draining, though perhaps too few to refuse calls for. */
@@ -112,9 +115,10 @@ public final class OverloadDetector {
    * Whether a call that would wait so long is to be refused at the queue itself. Edges hold back
    * well before that, so this is for calls that were already on their way.
    */
-  public boolean refuses(Priority priority, long delayNanos) {
-    return isOverloaded
-        && delayNanos
-            > (priority == Priority.RECOVERY ? RECOVERY_LIMIT_NANOS : NEW_WORK_LIMIT_NANOS);
+  public boolean refuses(boolean isRecovery, long delayNanos) {
+    boolean refuses =
+        isOverloaded && delayNanos > (isRecovery ? RECOVERY_LIMIT_NANOS : NEW_WORK_LIMIT_NANOS);
+    hasRefusedInSlice |= refuses;
+    return refuses;
   }
 }

@@ -16,9 +16,7 @@ import java.util.function.Consumer;
 
 /**
  * Where calls wait while a host's loop is late, before any work is done for them. There is a line
- * for each method's new work and one for its recovery, and the lines are served round robin. Calls
- * that would start an object have lines of their own, because an edge that has no hint cannot tell
- * a lost object from one that has been here all along.
+ * for each method's new work and one for its recovery, and the lines are served round robin.
  *
  * <p>In the mailbox all would wait behind the largest crowd, and so would the answers that calls in
  * progress need from storage. Putting a call here takes little time, so the mailbox stays short.
@@ -33,10 +31,10 @@ final class FairIntake {
   /** If other work makes the passes long, up to four times as many calls go in each. */
   private static final long NANOS_PER_CALL = Duration.ofMillis(1).toNanos();
 
-  private record Key(boolean isLimited, boolean isHeld, int methodBucket) {}
+  private record Key(boolean isLimited, int methodBucket) {}
 
   /** Messages between objects should stay in their order, whatever their methods. */
-  private static final Key FROM_OBJECTS = new Key(false, false, -1);
+  private static final Key FROM_OBJECTS = new Key(false, -1);
 
   private record Waiting(Request request, long sinceNanos) {}
 
@@ -59,15 +57,13 @@ final class FairIntake {
     return lines.isEmpty();
   }
 
-  /** {@code isHeld} says whether the host has the call's object already. */
-  void add(Request request, boolean isHeld) {
+  void add(Request request) {
     Call call = request.call;
     Key key =
         call.hasOrigin()
             ? FROM_OBJECTS
             : new Key(
-                LoadShares.isLimited(call),
-                isHeld,
+                LoadShares.isLimited(request),
                 MethodBuckets.of(call.getObject(), call.getMethod()));
     lines.computeIfAbsent(key, _ -> new ArrayDeque<>()).add(new Waiting(request, loop.nanoTime()));
     askForPass();

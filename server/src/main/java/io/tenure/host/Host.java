@@ -87,9 +87,6 @@ public final class Host implements Receiver {
 
   private static final int TRAFFIC_SECONDS = 5;
 
-  /** Longer than a call waits, so that edges prefer any host that is merely behind. */
-  private static final int LAG_WHEN_LATE_MILLIS = 10_000;
-
   private final Context context;
 
   private final HostContext shared;
@@ -155,7 +152,7 @@ public final class Host implements Receiver {
             asker,
             new Messaging(context, code, fence.stamping(router), effectThreads, memory),
             fence);
-    this.admission = new HostAdmission(shared, this::holdsObjectOf, this::start);
+    this.admission = new HostAdmission(shared, this::runsObjectOf, this::start);
     this.methodMeters = new MethodMeters.Index(context.meters());
     this.invitations = new Invitations(context);
     this.hotObjects = new HotObjects(context.nanoTime());
@@ -243,19 +240,13 @@ public final class Host implements Receiver {
       // Not at once, since the object is in the middle of answering.
       context.loop().execute(() -> release(call.getObject()));
     }
-    admission.finish(edge, call, withLag(call, reply));
+    admission.finish(edge, call, withLateness(call, reply));
   }
 
-  private Reply.Builder withLag(Call call, Reply.Builder reply) {
-    if (reply.getStatus() != Status.DECLINED) {
-      return reply;
-    }
-    ShardClient shard = residences.get(call.getShard());
-    if (shard != null && shard.isLate()) {
-      return reply.setLagMillis(LAG_WHEN_LATE_MILLIS);
-    }
-    ClaimPolicy policy = shared.claimPolicy();
-    return reply.setLagMillis(policy.lagMillis()).setHostIsUnfit(!policy.isMerelyFull());
+  private Reply.Builder withLateness(Call call, Reply.Builder reply) {
+    ShardClient shard =
+        reply.getStatus() == Status.DECLINED ? residences.get(call.getShard()) : null;
+    return shard != null && shard.isLate() ? reply.setHostIsLate(true) : reply;
   }
 
   /** A call that names no shard is a trial, which any host can run. */
@@ -266,9 +257,9 @@ public final class Host implements Receiver {
         : ClaimPolicy.refusalOf(call).filter(_ -> shared.claimPolicy().declines());
   }
 
-  private boolean holdsObjectOf(Call call) {
+  private boolean runsObjectOf(Call call) {
     ShardClient shard = residences.get(call.getShard());
-    return shard != null && shard.holds(call.getObject());
+    return shard != null && shard.runs(call.getObject());
   }
 
   private void release(String object) {
@@ -394,7 +385,7 @@ public final class Host implements Receiver {
     if (mistake != null && !needsTurnDespite(mistake, call, work) && shared.fence().isCurrent()) {
       admission.send(edge, call, mistake);
     } else if (declined.isPresent()) {
-      admission.send(edge, call, withLag(call, Reply.newBuilder().setStatus(declined.get())));
+      admission.send(edge, call, withLateness(call, Reply.newBuilder().setStatus(declined.get())));
     } else if (work instanceof Work.Signalled) {
       // The calls that fill the host may be waiting for this very signal.
       start(
@@ -561,7 +552,6 @@ public final class Host implements Receiver {
     residences.values().forEach(ShardClient::tick);
     shared.memory().tick(residences.values().stream().mapToLong(ShardClient::recentKeyBytes).sum());
     admission.tick(residences);
-    admission.describeQueueTo(shared.claimPolicy());
     activationCount = residences.values().stream().mapToInt(ShardClient::activationCount).sum();
     hasLeft = admission.isStopping() && residences.values().stream().allMatch(ShardClient::hasLeft);
     if (!residences.isEmpty()) {

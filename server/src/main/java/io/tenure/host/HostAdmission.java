@@ -10,7 +10,6 @@ import io.tenure.flow.Lag;
 import io.tenure.flow.Limiter;
 import io.tenure.flow.OverloadDetector;
 import io.tenure.flow.PauseDetector;
-import io.tenure.host.lease.ClaimPolicy;
 import io.tenure.host.object.HostContext;
 import io.tenure.host.object.Request;
 import io.tenure.host.rooms.Subscriptions;
@@ -60,7 +59,7 @@ final class HostAdmission {
   private final PauseDetector pauses;
   private final LoadShares shares;
   private final FairIntake intake;
-  private final Predicate<Call> holdsObject;
+  private final Predicate<Call> runsObject;
   private final Consumer<Request> starter;
 
   /** For each shard, how long its commits queue, as it counts against the target. */
@@ -75,8 +74,8 @@ final class HostAdmission {
   private long worstDelayNanos;
   private boolean isStopping;
 
-  HostAdmission(HostContext shared, Predicate<Call> holdsObject, Consumer<Request> starter) {
-    this.holdsObject = holdsObject;
+  HostAdmission(HostContext shared, Predicate<Call> runsObject, Consumer<Request> starter) {
+    this.runsObject = runsObject;
     this.subscriptions = shared.subscriptions();
     this.context = shared.context();
     this.overload = shared.overload();
@@ -117,10 +116,6 @@ final class HostAdmission {
         Math.min(overload.pressure(queuedNanos), shares.mostPressure(1)));
   }
 
-  void describeQueueTo(ClaimPolicy policy) {
-    policy.observeQueue(mailboxLength.getAsInt() + limiter.calls(), lagNanos);
-  }
-
   Deadline deadlineOf(Address edge, Call call, long nowNanos, long wallMillis) {
     Deadline deadline =
         edgeClocks
@@ -156,16 +151,19 @@ final class HostAdmission {
 
   /** Starts an admitted call, at once unless the loop is late. A socket's has to keep its order. */
   void schedule(Request request) {
+    if (!runsObject.test(request.call)) {
+      request.markAsStartingItsObject();
+    }
     boolean isLate = mailboxLagNanos > HostContext.MAILBOX_TARGET.toNanos() || !intake.isEmpty();
     if (isLate && !request.call.hasOrder()) {
-      intake.add(request, holdsObject.test(request.call));
+      intake.add(request);
     } else {
       start(request);
     }
   }
 
   private void start(Request request) {
-    shares.served(request.call);
+    shares.served(request);
     starter.accept(request);
   }
 

@@ -1,8 +1,7 @@
 package io.tenure.host;
 
 import io.tenure.flow.OverloadDetector;
-import io.tenure.wire.Call;
-import io.tenure.wire.Priority;
+import io.tenure.host.object.Request;
 import java.time.Duration;
 
 /**
@@ -22,13 +21,13 @@ final class LoadShares {
     agedNanos = nowNanos;
   }
 
-  static boolean isLimited(Call call) {
-    return call.getPriority() == Priority.NEW_WORK && !call.hasOrigin();
+  static boolean isLimited(Request request) {
+    return !request.isRecovery() && !request.call.hasOrigin();
   }
 
-  void served(Call call) {
-    limited += isLimited(call) ? 1 : 0;
-    rest += isLimited(call) ? 0 : 1;
+  void served(Request request) {
+    limited += isLimited(request) ? 1 : 0;
+    rest += isLimited(request) ? 0 : 1;
   }
 
   void age(long nowNanos) {

@@ -15,8 +15,6 @@ public final class Shares {
   /** How many objects and keys together one {@link Look} may name. */
   public static final int MOST_NAMES_PER_LOOK = 256;
 
-  private static final long LAG_THAT_COSTS_ALL_MILLIS = 2000;
-
   private Shares() {}
 
   /** The language defines a string's hash code, and the string remembers it. */
@@ -27,14 +25,6 @@ public final class Shares {
   /** A share goes to one of a host's loops as a whole, so that one tenancy can be its heir. */
   public static int loopOf(int share, int loops) {
     return share % loops;
-  }
-
-  /**
-   * In how many shares, counted from the first, a host goes on claiming while it declines only for
-   * its queue. With none it would soon be idle, and the next host would be as full.
-   */
-  public static int keptByFullHost(long lagMillis) {
-    return lagMillis < LAG_THAT_COSTS_ALL_MILLIS ? COUNT / 2 : 0;
   }
 
   /** A new set with every share. */

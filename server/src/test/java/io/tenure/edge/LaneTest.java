@@ -24,7 +24,6 @@ import io.tenure.wire.Ping;
 import io.tenure.wire.Question;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Roster;
-import io.tenure.wire.Shares;
 import io.tenure.wire.Status;
 import io.tenure.wire.Unsubscribe;
 import java.util.ArrayList;
@@ -42,6 +41,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LaneTest {
   private static final String OBJECT = "chat/x";
   private static final int SHARD = 2;
+  private static final int TAKEOVERS = 4096;
   private static final Hint HOME_ONLY = new Hint(SHARD, "", 0, 0);
 
   private final ManualLoop loop = new ManualLoop();
@@ -187,31 +187,6 @@ class LaneTest {
   }
 
   @Test
-  void aNewOwnerAnswers_onlyItsFirstFewWritesCountAsRecovery() {
-    hints.learn(OBJECT, new Hint(SHARD, "one", 1, 1));
-    Reply.Builder answer = Reply.newBuilder().setStatus(Status.OK).setTenancy(1).setEpoch(1);
-    List<Boolean> wasAmongFirst = new ArrayList<>();
-    for (boolean isRead : List.of(true, true, false, false, false, false)) {
-      wasAmongFirst.add(hints.of(OBJECT).awaitsFirstWrites());
-      var call = new Invocation(OBJECT, "any", ByteString.EMPTY, isRead, "", "", false);
-      lane.call(new Client(), call, results::add);
-      loop.runFor(100);
-      reply(calls().getLast().getId(), answer);
-    }
-
-    assertThat(wasAmongFirst).containsExactly(true, true, true, true, true, false);
-    hints.evict(OBJECT, new Hint(SHARD, "one", 1, 1));
-    assertThat(hints.of(OBJECT).namesHost()).isFalse();
-  }
-
-  private void overloadTheObjectAndFillItsLimit() {
-    write();
-    reply(
-        calls().getLast().getId(), Reply.newBuilder().setStatus(Status.OK).setObjectPressure(900));
-    write();
-  }
-
-  @Test
   void aCallIsLongUnanswered_itIsSentAgainOnlyOnceItsHostHasStoppedAnsweringOlderOnes() {
     for (int i = 0; i <= 80; i++) {
       write();
@@ -246,34 +221,17 @@ class LaneTest {
   }
 
   @Test
-  void aTenancyEndsUnderThousandsOfCalls_aNewCallDoesNotWaitUntilAllAreSentAgain() {
-    for (int i = 0; i < 2000; i++) {
-      write();
+  void aTenancyEndsUnderThousandsOfObjects_aNewCallDoesNotWaitUntilAllAreBack() {
+    for (int i = 0; i < 10_000; i++) {
+      post("chat/" + i, new Hint(SHARD, "one", 1, 1));
     }
     sent.clear();
-    hints.learn("chat/other", new Hint(SHARD, "two", 2, 1));
 
     hearRoster(Roster.newBuilder().setLastTenancy(2).addAlive(2));
-    var other = new Invocation("chat/other", "post", ByteString.EMPTY, false, "", "", false);
-    lane.call(new Client(), other, results::add);
+    post("chat/other", new Hint(SHARD, "two", 2, 1));
     loop.runFor(1);
 
-    assertThat(calls()).hasSize(2001);
-    assertThat(calls().subList(0, 100)).map(Call::getObject).contains("chat/other");
-  }
-
-  @Test
-  void aTenancyEndsWhileThePassesAreLong_eachPassSendsMoreCallsAgain() {
-    for (int i = 0; i < 2000; i++) {
-      write();
-    }
-    sent.clear();
-    hearRoster(Roster.newBuilder().setLastTenancy(2).addAlive(2));
-
-    loop.standStill(200);
-    loop.runFor(0);
-
-    assertThat(calls().size()).isBetween(1000, 1100);
+    assertThat(calls()).hasSize(TAKEOVERS + 1).map(Call::getObject).contains("chat/other");
   }
 
   @Test
@@ -294,57 +252,58 @@ class LaneTest {
   }
 
   @Test
-  void aFullHostHasDeclined_callsToItsOwnObjectsStillGoThereFirst() {
-    var post = new Invocation(OBJECT, "post", ByteString.EMPTY, false, "", "", false);
-    hints.learn(OBJECT, new Hint(SHARD, "", 0, 0));
-    lane.call(new Client(), post, results::add);
-    String owner = sent.getLast().getKey();
-    Reply.Builder declined = Reply.newBuilder().setStatus(Status.DECLINED).setLagMillis(1000);
-    lane.receive(Address.host(owner), declined.setId(calls().getLast().getId()).build());
-    assertThat(sent.getLast().getKey()).isNotEqualTo(owner);
+  void moreObjectsAreLostThanMayComeBackAtOnce_eachAnswerLetsTheNextGo() {
+    List<String> lost = loseHostTwo().limit(TAKEOVERS + 500).toList();
+    lost.forEach(object -> post(object, HOME_ONLY));
+    assertThat(calls()).hasSize(TAKEOVERS);
 
-    lane.call(new Client(), post, results::add);
+    calls().subList(0, 200).forEach(this::answerAsHeir);
+    loop.runFor(1);
 
-    assertThat(sent.getLast().getKey()).isEqualTo(owner);
+    assertThat(calls()).map(Call::getObject).isEqualTo(lost.subList(0, TAKEOVERS + 200));
   }
 
   @Test
-  void callsToALostHostsObjectsQueue_aBusyObjectGivesWayUntilTheyAreAnswered() {
-    loseHostTwo().limit(2000).forEach(object -> post(object, HOME_ONLY));
-    List<Call> takeovers = calls();
-    for (int first = 0; first < 1200; first += 100) {
-      takeovers.subList(first, first + 100).forEach(this::answerAsHeir);
+  void oneLostObjectHasThousandsOfCalls_theyTakeOnePlace() {
+    List<String> lost = loseHostTwo().limit(2).toList();
+    for (int i = 0; i < TAKEOVERS; i++) {
+      post(lost.getFirst(), HOME_ONLY);
+    }
+
+    post(lost.getLast(), HOME_ONLY);
+
+    assertThat(calls().getLast().getObject()).isEqualTo(lost.getLast());
+  }
+
+  @Test
+  void takeoversAreNeverAnswered_theirPlacesComeFreeWhenTheyTimeOut() {
+    List<String> lost = loseHostTwo().limit(2 * TAKEOVERS + 1).toList();
+    lost.stream().skip(1).forEach(object -> post(object, HOME_ONLY));
+    for (int millis = 0; millis < 11_000; millis += 100) {
+      List.of("one", "three")
+          .forEach(it -> lane.receive(Address.host(it), Ping.getDefaultInstance()));
       loop.runFor(100);
     }
+    assertThat(results).hasSize(2 * TAKEOVERS);
 
-    sent.clear();
-    for (int i = 0; i < 200; i++) {
-      post(OBJECT, new Hint(SHARD, "one", 1, 1, 3));
-    }
-    assertThat(calls().size()).isBetween(128, 150);
+    post(lost.getFirst(), HOME_ONLY);
 
-    takeovers.subList(1200, 2000).forEach(this::answerAsHeir);
-    loop.runFor(500);
-    assertThat(calls()).hasSize(200);
+    assertThat(calls().getLast().getObject()).isEqualTo(lost.getFirst());
   }
 
   @ParameterizedTest
-  @CsvSource({"1100, true, true", "1100, false, false", "2100, true, false"})
-  void anHeirHasDeclined_itIsStillAskedForHalfOfTheSharesUnlessItIsFarBehind(
-      int lagMillis, boolean isFirstHalf, boolean isAsked) {
-    String object =
-        loseHostTwo()
-            .filter(it -> (Shares.of(it) < Shares.COUNT / 2) == isFirstHalf)
-            .findFirst()
-            .orElseThrow();
-    post(object, HOME_ONLY);
-    String heir = sent.getLast().getKey();
-    Reply.Builder declined = Reply.newBuilder().setStatus(Status.DECLINED).setLagMillis(lagMillis);
-    lane.receive(Address.host(heir), declined.setId(calls().getLast().getId()).build());
+  @CsvSource({"false, 500, false", "false, 1100, true", "true, 1100, false"})
+  void aHostHasDeclined_itIsAskedAgainAfterASecondUnlessItIsLate(
+      boolean isLate, int millisLater, boolean isAsked) {
+    post(OBJECT, HOME_ONLY);
+    String first = sent.getLast().getKey();
+    Reply.Builder declined = Reply.newBuilder().setStatus(Status.DECLINED).setHostIsLate(isLate);
+    lane.receive(Address.host(first), declined.setId(calls().getLast().getId()).build());
+    loop.runFor(millisLater);
 
-    post(object, HOME_ONLY);
+    post(OBJECT, HOME_ONLY);
 
-    assertThat(sent.getLast().getKey().equals(heir)).isEqualTo(isAsked);
+    assertThat(sent.getLast().getKey().equals(first)).isEqualTo(isAsked);
   }
 
   /** Returns the names of its objects, without end. */
@@ -362,6 +321,13 @@ class LaneTest {
     hints.learn(object, hint);
     var post = new Invocation(object, "post", ByteString.EMPTY, false, "", "", false);
     lane.call(new Client(), post, results::add);
+  }
+
+  private void overloadTheObjectAndFillItsLimit() {
+    write();
+    reply(
+        calls().getLast().getId(), Reply.newBuilder().setStatus(Status.OK).setObjectPressure(900));
+    write();
   }
 
   private void answerAsHeir(Call call) {

@@ -2,7 +2,6 @@ package io.tenure.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.wire.Priority;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -64,12 +63,12 @@ class OverloadDetectorTest {
 
   @Test
   void underOverload_newWorkIsRefusedBeforeRecovery() {
-    assertThat(detector.refuses(Priority.NEW_WORK, 9000 * MILLI)).isFalse();
+    assertThat(detector.refuses(/* isRecovery= */ false, 9000 * MILLI)).isFalse();
     run(500, 50);
 
-    assertThat(detector.refuses(Priority.NEW_WORK, 1000 * MILLI)).isTrue();
-    assertThat(detector.refuses(Priority.RECOVERY, 1000 * MILLI)).isFalse();
-    assertThat(detector.refuses(Priority.RECOVERY, 2000 * MILLI)).isTrue();
+    assertThat(detector.refuses(/* isRecovery= */ false, 1000 * MILLI)).isTrue();
+    assertThat(detector.refuses(/* isRecovery= */ true, 1000 * MILLI)).isFalse();
+    assertThat(detector.refuses(/* isRecovery= */ true, 2000 * MILLI)).isTrue();
   }
 
   private void run(int millis, int arrivalsPerMilli) {

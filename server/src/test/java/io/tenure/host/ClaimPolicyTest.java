@@ -8,15 +8,13 @@ import io.tenure.host.lease.IdleRelease;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Call;
 import io.tenure.wire.Reply;
-import io.tenure.wire.Shares;
 import io.tenure.wire.Status;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Which calls a host declines while its loop is behind. */
+/** Which calls a host declines, and which it takes however far behind it is. */
 class ClaimPolicyTest {
   private static final long PROBE = 1;
 
@@ -40,7 +38,8 @@ class ClaimPolicyTest {
   }
 
   @Test
-  void loopIsBehindWithManyCalls_itDeclinesOnlyClaimsThatAnotherHostCanMake() {
+  void nodeIsCatchingUp_itDeclinesOnlyClaimsThatAnotherHostCanMake() {
+    host.setNodeIsCatchingUp(true);
     work(2);
 
     assertThat(answerTo(callTo("new").setChosen(true).setMayDecline(true), 2))
@@ -52,50 +51,12 @@ class ClaimPolicyTest {
   }
 
   @Test
-  void loopIsBehindWithManyCalls_itNamesItsLagAndIsNotUnfit() {
-    work(2);
-
-    answerTo(callTo("new").setChosen(true).setMayDecline(true), 2);
-
-    assertThat(replies.get(PROBE)).matches(it -> it.getLagMillis() > 0 && !it.getHostIsUnfit());
-  }
-
-  @Test
-  void loopHasCaughtUp_itClaimsAgain() {
-    work(2);
-    host.mailboxLag = ofMillis(1);
-    work(2);
-
-    assertThat(answerTo(callTo("new").setChosen(true).setMayDecline(true), 2)).isEqualTo(Status.OK);
-  }
-
-  @Test
-  void loopHasABacklogOfUnderASecond_itClaimsAndKeepsItsShares() {
+  void loopIsBehindWithManyCalls_itClaimsAndKeepsItsShares() {
     host.inheritEverything();
-    host.mailboxLag = ofMillis(700);
-    work(0);
     work(2);
 
     assertThat(answerTo(callTo("new").setChosen(true).setMayDecline(true), 2)).isEqualTo(Status.OK);
     assertThat(host.gaveUpShares).isFalse();
-  }
-
-  @Test
-  void loopIsUnderTwoSecondsBehind_itDeclinesOnlyHalfOfTheShares() {
-    host.mailboxLag = ofMillis(1300);
-    work(0);
-    work(0);
-    work(2);
-
-    assertThat(answerTo(choiceInShare(0), 2)).isEqualTo(Status.OK);
-    assertThat(answerTo(choiceInShare(Shares.COUNT / 2), 2)).isEqualTo(Status.DECLINED);
-  }
-
-  @Test
-  void loopIsBehindWithFewCalls_itClaims() {
-    work(0);
-
-    assertThat(answerTo(callTo("new").setChosen(true).setMayDecline(true), 0)).isEqualTo(Status.OK);
   }
 
   private Status answerTo(Call.Builder call, int callsPerMilli) {
@@ -113,14 +74,6 @@ class ClaimPolicyTest {
       }
       loop.runFor(1);
     }
-  }
-
-  private static Call.Builder choiceInShare(int share) {
-    return IntStream.iterate(0, i -> i + 1)
-        .mapToObj(i -> callTo("new-" + i).setChosen(true).setMayDecline(true))
-        .filter(call -> Shares.of(call.getObject()) == share)
-        .findFirst()
-        .orElseThrow();
   }
 
   private static Call.Builder callTo(String name) {

@@ -15,7 +15,6 @@ import io.tenure.wire.Batches;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Order;
-import io.tenure.wire.Priority;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import io.tenure.wire.Subscribe;
@@ -28,6 +27,10 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class HostAdmissionTest {
+  private static final long NEW_WORK = 1;
+  private static final long RECOVERY = 2;
+  private static final int RUNNING_OBJECTS = 1000;
+
   private static final ByteString ADD = ByteString.copyFromUtf8("{\"by\":1}");
   private static final ByteString POST =
       ByteString.copyFromUtf8("{\"text\":\"" + "x".repeat(2000) + "\"}");
@@ -44,6 +47,7 @@ class HostAdmissionTest {
           replies::add);
   private boolean refusesTurns;
   private int sent;
+  private int lost;
   private long passNanos;
 
   private final class SlowLoop implements Loop {
@@ -146,8 +150,8 @@ class HostAdmissionTest {
   void recoveryFloodsTheLoop_itIsShed_andNewWorkIsNeitherRefusedNorLimited() {
     offerToASlowLoop(/* newWork= */ 3, /* recovery= */ 40);
 
-    assertThat(repliesTo(Priority.RECOVERY)).anyMatch(it -> it.getStatus() == Status.OVERLOADED);
-    assertThat(repliesTo(Priority.NEW_WORK))
+    assertThat(repliesTo(RECOVERY)).anyMatch(it -> it.getStatus() == Status.OVERLOADED);
+    assertThat(repliesTo(NEW_WORK))
         .hasSizeGreaterThan(2500)
         .allMatch(it -> it.getStatus() == Status.OK && it.getHostPressure() < ON_TARGET);
   }
@@ -160,7 +164,7 @@ class HostAdmissionTest {
     loop.runFor(500);
     for (int i = 0; i <= 5000; i++) {
       Call.Builder call = call(i < 5000 ? "counter/" + i : "counter/untouched", "add");
-      host.take(call.setArguments(ADD).setChosen(true).setPriority(Priority.RECOVERY).build());
+      host.take(call.setArguments(ADD).setChosen(true).build());
     }
 
     loop.runFor(500);
@@ -172,10 +176,10 @@ class HostAdmissionTest {
   void newWorkFloodsTheLoop_itIsLimitedAndShed_andRecoveryIsNot() {
     offerToASlowLoop(/* newWork= */ 40, /* recovery= */ 3);
 
-    assertThat(repliesTo(Priority.NEW_WORK))
+    assertThat(repliesTo(NEW_WORK))
         .anyMatch(it -> it.getStatus() == Status.OVERLOADED)
         .anyMatch(it -> it.getHostPressure() > ON_TARGET);
-    assertThat(repliesTo(Priority.RECOVERY))
+    assertThat(repliesTo(RECOVERY))
         .hasSizeGreaterThan(2500)
         .allMatch(it -> it.getStatus() == Status.OK);
   }
@@ -233,9 +237,9 @@ class HostAdmissionTest {
   private void offer(int millis, int newWork, int recovery) {
     for (int tick = 0; tick < millis / 10; tick++) {
       for (int i = 0; i < newWork + recovery; i++) {
-        Priority priority = i < newWork ? Priority.NEW_WORK : Priority.RECOVERY;
-        Call.Builder call = call("counter/" + sent++ % 1000, "add").setArguments(ADD);
-        host.take(call.setChosen(true).setPriority(priority).setId(idOf(priority)).build());
+        String name = i < newWork ? "" + sent++ % RUNNING_OBJECTS : "lost-" + lost++;
+        Call.Builder call = call("counter/" + name, "add").setArguments(ADD);
+        host.take(call.setChosen(true).setId(i < newWork ? NEW_WORK : RECOVERY).build());
       }
       loop.runFor(10);
     }
@@ -243,17 +247,17 @@ class HostAdmissionTest {
 
   /** Each pass of the loop takes 40 ms, in which it serves 64 calls. */
   private void offerToASlowLoop(int newWork, int recovery) {
+    for (int i = 0; i < RUNNING_OBJECTS; i++) {
+      host.take(call("counter/" + i, "add").setArguments(ADD).setChosen(true).build());
+    }
+    loop.runFor(1000);
     passNanos = Duration.ofMillis(40).toNanos();
     host.mailboxLag = Duration.ofMillis(200);
     offer(14_000, newWork, recovery);
   }
 
-  private List<Reply> repliesTo(Priority priority) {
-    return replies.stream().filter(reply -> reply.getId() == idOf(priority)).toList();
-  }
-
-  private static long idOf(Priority priority) {
-    return 1L + priority.getNumber();
+  private List<Reply> repliesTo(long id) {
+    return replies.stream().filter(reply -> reply.getId() == id).toList();
   }
 
   private static Call.Builder call(String object, String method) {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -78,7 +79,7 @@ class DecliningHostsTest {
   }
 
   @Test
-  void homeHasJustCaughtUp_itGetsOnlySomeOfTheNewObjectsAtFirst() {
+  void homeHasJustCaughtUp_itGetsAllNewObjectsASecondLater() {
     restart(inA, host -> host.watchNode(() -> true));
     addToAll("x");
     configure(inA, host -> host.watchNode(() -> false));
@@ -90,15 +91,17 @@ class DecliningHostsTest {
     }
     world.runFor(3000);
 
-    assertThat(results).map(Result::owner).contains("a-host-1", "b-host");
+    assertThat(results).map(Result::owner).hasSize(100).containsOnly("a-host-1", "a-host-2");
   }
 
   @Test
-  void homeHasOnceClaimedAnEndlessLag_itGetsNewObjectsAgainSoon() {
+  void homeHasOnceSaidThatItIsLate_itGetsNewObjectsAgainSoon() {
     restart(inA, host -> host.watchNode(() -> true));
     bench.cluster.network.forger =
         (_, _, message) ->
-            message instanceof Reply reply ? reply.toBuilder().setLagMillis(-1).build() : message;
+            message instanceof Reply reply
+                ? reply.toBuilder().setHostIsLate(true).build()
+                : message;
     addToAll("x");
     configure(inA, host -> host.watchNode(() -> false));
     world.runFor(15_000);
@@ -167,19 +170,19 @@ class DecliningHostsTest {
   }
 
   @Test
-  void homeCatchesUpAndTheStandbysAreALittleBehind_aStandbyTakesTheCalls() {
+  void everyHostDeclinesAndHomeIsLateToo_aStandbyTakesTheCalls() {
     addToAll("x");
     restart(bench.cluster.hosts, host -> host.watchNode(() -> true));
-    letStandbysSayThatTheyAreMerelyBehind(400);
+    letHostsSayThatTheyAreLate(node -> node.startsWith("a-"));
 
     assertThat(addToAll("x")).containsExactly("b-host");
   }
 
   @Test
-  void homeCatchesUpAndTheStandbysAreFarBehind_homeTakesTheCalls() {
+  void everyHostDeclinesAndTheStandbysAreLateToo_homeTakesTheCalls() {
     addToAll("x");
     restart(bench.cluster.hosts, host -> host.watchNode(() -> true));
-    letStandbysSayThatTheyAreMerelyBehind(5000);
+    letHostsSayThatTheyAreLate(node -> !node.startsWith("a-"));
 
     assertThat(addToAll("x")).containsExactly("a-host-1", "a-host-2");
   }
@@ -227,13 +230,13 @@ class DecliningHostsTest {
     world.runFor(1000);
   }
 
-  private void letStandbysSayThatTheyAreMerelyBehind(int lagMillis) {
+  private void letHostsSayThatTheyAreLate(Predicate<String> which) {
     bench.cluster.network.forger =
         (from, _, message) ->
             message instanceof Reply reply
                     && reply.getStatus() == Status.DECLINED
-                    && !from.node().startsWith("a-")
-                ? reply.toBuilder().setLagMillis(lagMillis).clearHostIsUnfit().build()
+                    && which.test(from.node())
+                ? reply.toBuilder().setHostIsLate(true).build()
                 : message;
   }
 

@@ -10,7 +10,6 @@ import io.tenure.flow.ConcurrencyLimit;
 import io.tenure.flow.Lag;
 import io.tenure.flow.Limiter;
 import io.tenure.flow.OverloadDetector;
-import io.tenure.wire.Priority;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.time.Duration;
@@ -22,13 +21,11 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 
 /**
  * Decides which calls a lane takes on. A call passes three queues: this lane, a host's loop and its
  * object. For each of those that is overloaded there is a {@link ConcurrencyLimit}, and a call
- * needs room in all that apply to it. A further one makes new work give way to {@link Takeovers}.
- * While nothing is overloaded there are none.
+ * needs room in all that apply to it. While nothing is overloaded there are none.
  *
  * <p>A call that finds no room waits in that limit's {@link AdmissionQueue}, until it gets a place
  * or the {@link RefusalPacer} has it refused.
@@ -50,8 +47,13 @@ public final class AdmissionController {
   /** A host may have several loops, each with tenancies and a pressure of its own. */
   private record HostLoop(String host, long tenancy) {}
 
+  /** A call whose owner is unknown may be the one that brings its object back. */
+  private enum Owner {
+    KNOWN,
+    UNKNOWN
+  }
+
   public final Lag lag;
-  public final Takeovers takeovers;
 
   private final Context context;
   private final Function<String, Hint> owners;
@@ -62,14 +64,10 @@ public final class AdmissionController {
   private final RefusalPacer sharedRefusals;
 
   private final Limiter waitingCalls;
-  private final Patience patience = new Patience();
   private final Counter refusals;
   private final OverloadDetector lane;
 
-  /**
-   * By an object's name, by {@link HostLoop}, or for the lane by {@link Priority} or {@link
-   * Takeovers}.
-   */
+  /** By an object's name, by {@link HostLoop}, or for the lane by {@link Owner}. */
   private final Map<Object, AdmissionQueue> queues = new LinkedHashMap<>();
 
   /** Those in which a place has become free. They are served after the replies that have come. */
@@ -94,7 +92,6 @@ public final class AdmissionController {
     this.objectRefusals = new RefusalPacer(context.loop(), this::refuse);
     this.sharedRefusals = new RefusalPacer(context.loop(), this::refuse);
     this.lag = new Lag(context);
-    this.takeovers = new Takeovers(context.nanoTime());
     this.lane = new OverloadDetector(LANE_TARGET, 0, context.nanoTime());
   }
 
@@ -120,7 +117,7 @@ public final class AdmissionController {
    * returns null, and the caller is to {@link #beginWait wait}.
    */
   public Consumer<Result> admit(
-      Client client, String object, boolean isHttpWrite, int callsOpen, Consumer<Result> then) {
+      Client client, String object, int callsOpen, Consumer<Result> then) {
     if (callsOpen > OverloadDetector.BURST_CALLS && !lane.isOverloaded()) {
       // One pass over the sockets can take in seconds of work before the next tick.
       observeLane(callsOpen);
@@ -128,13 +125,12 @@ public final class AdmissionController {
     if (queues.isEmpty()) {
       return then;
     }
-    List<AdmissionQueue> applicable = queuesFor(object, isHttpWrite);
+    List<AdmissionQueue> applicable = queuesFor(object);
     AdmissionQueue.Line line = inTurn != null && client.equals(inTurn.client) ? inTurn.line : null;
     full = line != null ? null : firstWithoutRoom(applicable, /* mayOvertake= */ false);
     if (full != null) {
       return null;
     }
-    patience.admitted(priorityOf(owners.apply(object), isHttpWrite));
     long admittedNanos = context.nanoTime();
     applicable.forEach(queue -> queue.limit.acquire());
     countPlaces(line, 1);
@@ -156,14 +152,10 @@ public final class AdmissionController {
    * For a call that {@link #admit} has just turned down. {@code whenDone} is run once the last of
    * the client's waiting calls has proceeded or been refused.
    */
-  public WaitingClient beginWait(
-      Client client, String object, String method, boolean isHttpWrite, Runnable whenDone) {
+  public WaitingClient beginWait(Client client, String object, String method, Runnable whenDone) {
     long nowNanos = context.nanoTime();
-    // The recovery of other objects takes no places in an object's own queue.
     boolean isForObject = full.equals(queues.get(object));
-    LongSupplier patienceNanos = isForObject ? () -> Patience.LEAST_NANOS : patience::nanos;
-    var waiting =
-        new WaitingClient(client, object, method, isHttpWrite, nowNanos, patienceNanos, whenDone);
+    var waiting = new WaitingClient(client, object, method, nowNanos, whenDone);
     full.add(waiting);
     (isForObject ? objectRefusals : sharedRefusals).add(waiting);
     return waiting;
@@ -180,25 +172,16 @@ public final class AdmissionController {
   }
 
   /** The narrowest comes first, so that the calls of a flooded object wait among themselves. */
-  private List<AdmissionQueue> queuesFor(String object, boolean isHttpWrite) {
+  private List<AdmissionQueue> queuesFor(String object) {
     Hint owner = owners.apply(object);
-    Priority priority = priorityOf(owner, isHttpWrite);
     List<AdmissionQueue> found = new ArrayList<>(4);
     found.add(queues.get(object));
-    if (priority == Priority.NEW_WORK) {
+    if (owner != null) {
       found.add(queues.get(new HostLoop(owner.host(), owner.tenancy())));
-      found.add(queues.get(takeovers));
     }
-    found.add(queues.get(priority));
+    found.add(queues.get(owner != null ? Owner.KNOWN : Owner.UNKNOWN));
     found.removeIf(queue -> queue == null);
     return found;
-  }
-
-  /** An object is not back until it takes writes, though a read may have found its owner. */
-  private static Priority priorityOf(Hint owner, boolean isHttpWrite) {
-    return owner == null || (isHttpWrite && owner.awaitsFirstWrites())
-        ? Priority.RECOVERY
-        : Priority.NEW_WORK;
   }
 
   /** A free place belongs to those who wait for it, unless the call has come from among them. */
@@ -234,8 +217,7 @@ public final class AdmissionController {
   /** Lets the client's first call proceed if there is room. It keeps its place if any stay. */
   private void giveTurn(WaitingClient waiting, AdmissionQueue from) {
     waiting.queue = null;
-    AdmissionQueue next =
-        firstWithoutRoom(queuesFor(waiting.object, waiting.isHttpWrite), /* mayOvertake= */ true);
+    AdmissionQueue next = firstWithoutRoom(queuesFor(waiting.object), /* mayOvertake= */ true);
     if (next == null && !waiting.calls.isEmpty()) {
       inTurn = waiting;
       takeFirstCall(waiting).proceed();
@@ -280,7 +262,7 @@ public final class AdmissionController {
       adjust(loop, reply.getHostPressure(), LEAST_FOR_HOST);
     }
     if (reply.getStatus() != Status.OVERLOADED) {
-      for (Object key : List.of(object, loop, Priority.NEW_WORK, Priority.RECOVERY)) {
+      for (Object key : List.of(object, loop, Owner.KNOWN, Owner.UNKNOWN)) {
         AdmissionQueue queue = queues.get(key);
         if (queue != null) {
           queue.limit.served(startedNanos);
@@ -302,8 +284,8 @@ public final class AdmissionController {
     long nowNanos = context.nanoTime();
     lane.observe(callsOpen, delayNanos(nowNanos), nowNanos);
     int pressure = lane.pressure(delayNanos(nowNanos));
-    adjust(Priority.NEW_WORK, pressure, LEAST_FOR_LANE);
-    adjust(Priority.RECOVERY, pressure / RECOVERY_TOLERANCE, LEAST_FOR_RECOVERY);
+    adjust(Owner.KNOWN, pressure, LEAST_FOR_LANE);
+    adjust(Owner.UNKNOWN, pressure / RECOVERY_TOLERANCE, LEAST_FOR_RECOVERY);
   }
 
   /** A late tick means that one pass over the sockets takes that long. */
@@ -312,8 +294,6 @@ public final class AdmissionController {
     lagNanos = Math.max(nowNanos - nextTickNanos, lag.sampleNanos());
     nextTickNanos = nowNanos + interval.toNanos();
     observeLane(callsOpen);
-    adjust(takeovers, takeovers.pressure(callsOpen, nowNanos), takeovers.placesForNewWork());
-    patience.timePassed(interval);
     queues.values().removeIf(queue -> queue.isEmpty() && !queue.limit.isNeeded(nowNanos));
     queues.values().forEach(this::serveSoon);
   }

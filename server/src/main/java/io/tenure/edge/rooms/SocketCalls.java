@@ -14,7 +14,6 @@ import io.tenure.edge.routing.Router;
 import io.tenure.edge.routing.SharedReads;
 import io.tenure.telemetry.Tracing;
 import io.tenure.wire.Order;
-import io.tenure.wire.Priority;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.time.Duration;
@@ -138,9 +137,7 @@ final class SocketCalls {
 
   private void admit(RoomMember seat, Invocation invocation, Consumer<Result> then) {
     Consumer<Result> admitted =
-        seat.isWaiting()
-            ? null
-            : router.calls.letIn(seat.client, room.object, /* isHttpWrite= */ false, then);
+        seat.isWaiting() ? null : router.calls.letIn(seat.client, room.object, then);
     if (admitted == null) {
       addWaiting(
           seat,
@@ -167,8 +164,7 @@ final class SocketCalls {
     if (!seat.isWaiting()) {
       waitingMembers++;
       seat.waiting =
-          router.calls.admission.beginWait(
-              seat.client, room.object, method, /* isHttpWrite= */ false, this::waitEnded);
+          router.calls.admission.beginWait(seat.client, room.object, method, this::waitEnded);
     }
     router.calls.admission.addWaiting(seat.waiting, call);
   }
@@ -213,7 +209,7 @@ final class SocketCalls {
       if (wasTakenForARead && mayBeOvertaken()) {
         fail(Code.UNAVAILABLE, "the owner changed, and a later call may already have been applied");
       } else {
-        send(Priority.RECOVERY);
+        send();
       }
     }
 
@@ -256,7 +252,7 @@ final class SocketCalls {
         seat.gatheringRead = invocation;
         reads.add(invocation, this);
       } else {
-        send(Priority.NEW_WORK);
+        send();
       }
     }
 
@@ -270,7 +266,7 @@ final class SocketCalls {
       }
       sharers = readers;
       onAnswer = ended;
-      send(Priority.NEW_WORK);
+      send();
     }
 
     private boolean isCarried() {
@@ -287,7 +283,7 @@ final class SocketCalls {
       return later;
     }
 
-    private void send(Priority priority) {
+    private void send() {
       boolean isRead = isPlainRead();
       isAttemptAWrite = !isRead;
       if (!isRead) {
@@ -301,8 +297,7 @@ final class SocketCalls {
               .setIsAlone(isRead && areSharersAlone());
       Hint route = subscription.route();
       sent =
-          router.hosts.send(
-              route, toCall(route.shard(), priority).setOrder(order).setSocket(seat.id), this);
+          router.hosts.send(route, toCall(route.shard()).setOrder(order).setSocket(seat.id), this);
     }
 
     @Override

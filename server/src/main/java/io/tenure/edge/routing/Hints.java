@@ -46,7 +46,6 @@ public final class Hints {
   public void evict(String object, Hint stale) {
     cache
         .asMap()
-        .computeIfPresent(
-            object, (_, old) -> old.isSameRoute(stale) ? Hint.homeOnly(old.shard()) : old);
+        .computeIfPresent(object, (_, old) -> old.equals(stale) ? Hint.homeOnly(old.shard()) : old);
   }
 }

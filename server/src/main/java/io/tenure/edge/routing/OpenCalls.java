@@ -72,9 +72,8 @@ public final class OpenCalls {
   }
 
   /** See {@link AdmissionController#admit}. */
-  public Consumer<Result> letIn(
-      Client client, String object, boolean isHttpWrite, Consumer<Result> then) {
-    return admission.admit(client, object, isHttpWrite, open.size(), then);
+  public Consumer<Result> letIn(Client client, String object, Consumer<Result> then) {
+    return admission.admit(client, object, open.size(), then);
   }
 
   /** If there is no room, the call has been answered when this returns false. */

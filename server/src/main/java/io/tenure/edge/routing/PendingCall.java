@@ -6,7 +6,6 @@ import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallerKeys;
-import io.tenure.wire.Priority;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 
@@ -52,7 +51,7 @@ public abstract class PendingCall {
     return finished;
   }
 
-  public Call.Builder toCall(int shard, Priority priority) {
+  public Call.Builder toCall(int shard) {
     lastShard = shard;
     long nowNanos = calls.nanoTime();
     Call.Builder call = Call.newBuilder().setSentNanos(nowNanos).setClockId(calls.clockId);
@@ -77,7 +76,6 @@ public abstract class PendingCall {
         .setBytesArgument(invocation.bytesArgument())
         .setEdgeKey(isEdgeKey)
         .setQuorum(invocation.quorum())
-        .setPriority(priority)
         .setTimeLeftMillis(calls.timeLeftMillis(this, nowNanos));
   }
 

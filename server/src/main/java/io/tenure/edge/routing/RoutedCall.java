@@ -4,12 +4,10 @@ import io.tenure.cluster.Layout;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
-import io.tenure.edge.admission.Takeovers;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Lengths;
-import io.tenure.wire.Priority;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import io.tenure.wire.Subscribe;
@@ -56,8 +54,8 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   /** It has a place among the {@link NewNames}. */
   private boolean isNewName;
 
-  /** It is counted among the lane's {@link Takeovers}. */
-  private boolean isTakeover;
+  /** The shard under which it has a place among the lane's {@link Takeovers}, or 0. */
+  private int takeoverShard;
 
   /** An attempt got no answer from a living host. It may still be in its object's queue. */
   private boolean hasOverdueAttempt;
@@ -198,14 +196,16 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   }
 
   private void sendToCandidate(int servingShard, int callShard) {
+    if (takeoverShard == 0 && callShard != 0 && !isNewName && hasLostItsHost(callShard)) {
+      if (!router.takeovers.begin(this, object(), callShard)) {
+        return;
+      }
+      takeoverShard = callShard;
+    }
     Optional<Candidates.Candidate> chosen =
         router.candidates.choose(object(), servingShard, decliners);
     if (chosen.isPresent()) {
       crewShard = servingShard;
-      if (!isTakeover && callShard != 0 && !isNewName && isOwnHostDown()) {
-        isTakeover = true;
-        takeovers().began();
-      }
       send(new Hint(callShard, chosen.get().host(), 0, 0), chosen.get().mayDecline());
     } else {
       retries = Math.max(retries, PROMPT_RETRIES);
@@ -213,21 +213,17 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     }
   }
 
-  private boolean isOwnHostDown() {
-    Optional<String> ownHost = router.context.layout().crew(crewShard).ownerOf(object());
+  private boolean hasLostItsHost(int servingShard) {
+    if (bypassed != null && bypassed.namesHost()) {
+      return true;
+    }
+    Optional<String> ownHost = router.context.layout().crew(servingShard).ownerOf(object());
     return ownHost.filter(router.hosts::isDown).isPresent();
   }
 
-  private Takeovers takeovers() {
-    return router.calls.admission.takeovers;
-  }
-
   private void send(Hint route, boolean mayDecline) {
-    boolean isNewWork = retries == 0 && route.tenancy() != 0 && !invocation.method().isEmpty();
-    // The host has to know which calls were exempt from this edge's limit on new work.
-    isNewWork &= !(invocation.mayWrite() && route.awaitsFirstWrites());
     Call.Builder call =
-        toCall(route.shard(), isNewWork ? Priority.NEW_WORK : Priority.RECOVERY)
+        toCall(route.shard())
             .setChosen(route.tenancy() == 0)
             .setMayDecline(mayDecline)
             .setIsNewName(isNewName)
@@ -318,20 +314,17 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     if (renewKey(reply) || (code == Code.OVERLOADED && hasOverdueAttempt)) {
       retry();
     } else if (code != null) {
-      learnOwner(route, reply, code == Code.OK && invocation.mayWrite());
+      learnOwner(route, reply);
       finish(code, reply, route.host());
     } else {
       turnedAway(route, reply);
     }
   }
 
-  private void learnOwner(Hint route, Reply reply, boolean isWrite) {
+  private void learnOwner(Hint route, Reply reply) {
     long epoch = reply.getEpoch();
-    boolean isKnown = epoch == route.epoch();
-    if (epoch != 0 && (!isKnown || (isWrite && route.awaitsFirstWrites()))) {
-      int writes = (isKnown ? route.writesTaken() : 0) + (isWrite ? 1 : 0);
-      router.hints.learn(
-          object(), new Hint(shard, route.host(), reply.getTenancy(), epoch, writes));
+    if (epoch != 0 && epoch != route.epoch()) {
+      router.hints.learn(object(), new Hint(shard, route.host(), reply.getTenancy(), epoch));
     }
   }
 
@@ -451,7 +444,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     router.retries.increment();
     retries++;
     if (retries <= PROMPT_RETRIES) {
-      router.resend(this);
+      route();
     } else if (retries <= MAX_RETRIES) {
       long pauseNanos =
           Math.min(LONGEST_PAUSE_NANOS, FIRST_PAUSE_NANOS << Math.min(retries - PROMPT_RETRIES, 5));
@@ -468,12 +461,9 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
       isNewName = false;
       router.newNames.end(object());
     }
-    if (isTakeover) {
-      isTakeover = false;
-      if (reply != null && reply.getEpoch() != 0) {
-        takeovers().served(startedNanos, router.context.nanoTime());
-      }
-      takeovers().ended();
+    if (takeoverShard != 0) {
+      router.takeovers.ended(object(), takeoverShard);
+      takeoverShard = 0;
     }
     arrival.arrived(result, reply, shard);
   }

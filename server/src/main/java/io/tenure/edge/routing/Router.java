@@ -6,22 +6,15 @@ import io.tenure.cluster.Homes;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.flow.Limiter;
 import io.tenure.flow.ReadQueue;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 
 /**
  * What a lane's {@link RoutedCall journeys} share, and the place where they wait out a failover.
  */
 public final class Router {
-  private static final int LEAST_RESENDS_PER_PASS = 64;
-
-  /** If other work makes the passes long, resends still go at 5,000 a second. */
-  private static final long NANOS_PER_RESEND = 200_000;
-
   public final Context context;
   public final OpenCalls calls;
   public final Hints hints;
@@ -32,6 +25,7 @@ public final class Router {
   public final Rosters rosters;
   final Candidates candidates;
   final Guesses guesses;
+  final Takeovers takeovers;
   final NewNames newNames = new NewNames();
   final Counter redirects;
   final Counter retries;
@@ -39,10 +33,6 @@ public final class Router {
 
   /** By the tenancy that they wait for, so that a tick looks at each dead host once. */
   private final Map<Hint, List<RoutedCall>> parked = new LinkedHashMap<>();
-
-  private final Queue<RoutedCall> awaitingResend = new ArrayDeque<>();
-  private int resendsInPass;
-  private int resendsPerPass = LEAST_RESENDS_PER_PASS;
 
   public Router(
       Context context,
@@ -62,6 +52,7 @@ public final class Router {
     this.rosters = rosters;
     this.candidates = new Candidates(context, hosts, rosters);
     this.guesses = new Guesses(context, candidates);
+    this.takeovers = new Takeovers(context.loop());
     this.redirects = context.meters().counter("tenure.edge.redirects");
     this.retries = context.meters().counter("tenure.edge.retries");
     this.sharedSocketReads = context.meters().counter("tenure.edge.shared.socket.reads");
@@ -95,34 +86,8 @@ public final class Router {
       if (isBlocked(tenancy) && !waiting.isEmpty()) {
         hosts.troubleAt(tenancy.shard());
       } else {
-        parked.remove(tenancy).forEach(this::resend);
+        parked.remove(tenancy).forEach(RoutedCall::route);
       }
-    }
-  }
-
-  /**
-   * A failover frees thousands of calls at once. They go a few in each pass of the loop, so that
-   * the lane goes on serving its other calls.
-   */
-  void resend(RoutedCall call) {
-    if (resendsInPass == resendsPerPass) {
-      awaitingResend.add(call);
-      return;
-    }
-    if (resendsInPass++ == 0) {
-      // A loop reads its sockets before it runs a timer, but not before it runs a further task.
-      long beganNanos = context.nanoTime();
-      context.loop().after(1, () -> beginPass(context.nanoTime() - beganNanos));
-    }
-    call.route();
-  }
-
-  private void beginPass(long lastPassNanos) {
-    resendsInPass = 0;
-    long due = Math.min(lastPassNanos / NANOS_PER_RESEND, awaitingResend.size());
-    resendsPerPass = Math.max(LEAST_RESENDS_PER_PASS, (int) due);
-    while (resendsInPass < resendsPerPass && !awaitingResend.isEmpty()) {
-      resend(awaitingResend.remove());
     }
   }
 

@@ -6,7 +6,6 @@ import io.tenure.wire.CommitDecision;
 import io.tenure.wire.ListedStep;
 import io.tenure.wire.MessageId;
 import io.tenure.wire.Methods;
-import io.tenure.wire.Priority;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Signal;
 import io.tenure.wire.Status;
@@ -110,12 +109,7 @@ public final class Decisions {
     if (root.isClosed()) {
       return;
     }
-    Call call =
-        Call.newBuilder()
-            .setObject(root.object())
-            .setMethod("decisions()")
-            .setPriority(Priority.RECOVERY)
-            .build();
+    Call call = Call.newBuilder().setObject(root.object()).setMethod("decisions()").build();
     root.enqueue(
         call,
         this::deleteRows,

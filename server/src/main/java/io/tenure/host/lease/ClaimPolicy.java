@@ -2,7 +2,6 @@ package io.tenure.host.lease;
 
 import io.tenure.wire.Call;
 import io.tenure.wire.Status;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
@@ -14,22 +13,9 @@ import java.util.function.BooleanSupplier;
  * the object even if every host would rather not.
  */
 public final class ClaimPolicy {
-  /** A loop that is late with fewer calls than this has paused, or is running one slow turn. */
-  private static final int LEAST_CALLS_WHEN_FULL = 500;
-
-  /**
-   * A shorter queue is usually a backlog, which every survivor of a failover has, and every host
-   * after a start. Declining makes that worse: the host loses its shares, and calls to the objects
-   * that it does hold go to another region first. See journal/declining-later.md.
-   */
-  private static final long LAG_WHEN_FULL_NANOS = Duration.ofSeconds(1).toNanos();
-
   private BooleanSupplier nodeIsCatchingUp = () -> false;
   private BooleanSupplier nodeIsCold = () -> false;
   private boolean isImpaired;
-
-  /** 0 unless the loop is full. */
-  private long lagWhileFullNanos;
 
   private boolean awaitsHomeLeaders;
 
@@ -45,17 +31,7 @@ public final class ClaimPolicy {
   }
 
   public boolean declines() {
-    return isImpaired || lagWhileFullNanos > 0 || nodeIsCatchingUp.getAsBoolean();
-  }
-
-  /** If all hosts decline, edges go by this. */
-  public int lagMillis() {
-    return Math.clamp(Duration.ofNanos(lagWhileFullNanos).toMillis(), 0, Integer.MAX_VALUE);
-  }
-
-  /** Whether it declines only because of its queue, which it will soon have worked off. */
-  public boolean isMerelyFull() {
-    return lagWhileFullNanos > 0 && !isImpaired && !nodeIsCatchingUp.getAsBoolean();
+    return isImpaired || nodeIsCatchingUp.getAsBoolean();
   }
 
   public void watchNode(BooleanSupplier isCatchingUp) {
@@ -90,14 +66,5 @@ public final class ClaimPolicy {
 
   public void setImpaired(boolean isImpaired) {
     this.isImpaired = isImpaired;
-  }
-
-  /** Only the loop's own lag counts, since slow commits would be as slow for any other host. */
-  public void observeQueue(int calls, long lagNanos) {
-    boolean isFull =
-        lagWhileFullNanos > 0
-            ? lagNanos > LAG_WHEN_FULL_NANOS / 2
-            : lagNanos > LAG_WHEN_FULL_NANOS && calls >= LEAST_CALLS_WHEN_FULL;
-    lagWhileFullNanos = isFull ? lagNanos : 0;
   }
 }

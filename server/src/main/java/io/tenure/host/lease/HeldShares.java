@@ -141,14 +141,13 @@ public final class HeldShares {
   /**
    * Asks for the shares that the tenancy should have, and gives up the others.
    *
-   * @param willingShares how many shares, counted from the first, it may have. The calls of the
-   *     others should go elsewhere
+   * @param isWilling whether it may have any. If not, their calls should go elsewhere
    */
-  public void adjust(int willingShares) {
+  public void adjust(boolean isWilling) {
     follow(context.layout().crew(shard));
     forgetOldPeriod();
-    aimFor(wanted().get(0, willingShares));
-    listAsNext(nextInLine.get(0, willingShares));
+    aimFor(isWilling ? wanted() : new BitSet());
+    listAsNext(isWilling ? nextInLine : new BitSet());
   }
 
   private void follow(Crew latest) {

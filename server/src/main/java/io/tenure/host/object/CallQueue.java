@@ -1,7 +1,6 @@
 package io.tenure.host.object;
 
 import io.tenure.host.rooms.Subscriptions;
-import io.tenure.wire.Priority;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,13 +42,13 @@ final class CallQueue {
     return waiting.size() < MAX_WAITING
         && (request.isJoin()
             || request.work instanceof Work.Signalled
-            || !isTooLong(request.call.getPriority(), waiting.size() + 1));
+            || !isTooLong(request, waiting.size() + 1));
   }
 
-  private boolean isTooLong(Priority priority, int length) {
+  private boolean isTooLong(Request request, int length) {
     return backlog != null
         && length > SHORTEST_QUEUE
-        && backlog.detector.refuses(priority, backlog.delayNanos(length));
+        && backlog.detector.refuses(request.isRecovery(), backlog.delayNanos(length));
   }
 
   /**
@@ -61,7 +60,7 @@ final class CallQueue {
       return List.of();
     }
     List<Request> excess = new ArrayList<>();
-    while (!waiting.isEmpty() && isTooLong(waiting.getLast().call.getPriority(), waiting.size())) {
+    while (!waiting.isEmpty() && isTooLong(waiting.getLast(), waiting.size())) {
       excess.add(waiting.removeLast());
     }
     excess.reversed().stream().filter(Request::isJoin).forEach(waiting::add);

@@ -209,7 +209,7 @@ public final class Claims {
     tenancy.ask(
         Question.newBuilder().setLook(question),
         () -> openLooks.contains(look),
-        answer -> tenancy.startInSlices(() -> answered(look, answer.getLook())));
+        answer -> answered(look, answer.getLook()));
   }
 
   /** The answer lists the inherited leases and the forwards, in the order of the question. */

@@ -65,6 +65,7 @@ public final class Request extends CallingRequest {
   private Reply.Builder refusal;
   private int home;
   private boolean isAnswered;
+  private boolean startsItsObject;
   private CallTrace trace;
   private MethodMeters meters;
   private LongSupplier nanoTime;
@@ -89,6 +90,16 @@ public final class Request extends CallingRequest {
         work,
         (_, _, reply) -> then.accept(reply),
         Deadline.NEVER);
+  }
+
+  /** Its object was not running here when it came. */
+  public void markAsStartingItsObject() {
+    startsItsObject = true;
+  }
+
+  /** Whether it brings an object back, or finishes what another object has begun. */
+  public boolean isRecovery() {
+    return startsItsObject || work instanceof Work.Deliver || work instanceof Work.Signalled;
   }
 
   /**

@@ -39,9 +39,6 @@ public final class Tenancy implements TenancyView {
   /** For so long a claim that is put off is repeated, although no call waits for it. */
   private static final long UNAWAITED_CLAIM_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /** A quarter of the messages that the loop takes from its mailbox in one pass. */
-  private static final int TURNS_PER_SLICE = 64;
-
   public final HostContext shared;
   public final CommitStream stream;
   public final HeldShares shares;
@@ -62,11 +59,6 @@ public final class Tenancy implements TenancyView {
   private final OutputGate gate;
   private final StalledObjects stalled = new StalledObjects();
   private volatile boolean isWindowFull;
-
-  // These three belong to startInSlices.
-  private boolean isInSlice;
-  private boolean isNextSliceDue;
-  private int turnsLeftInSlice;
 
   /** The highest index of the log that any of its activations is based on. */
   private long reachedIndex;
@@ -212,7 +204,6 @@ public final class Tenancy implements TenancyView {
     if (activation.awaitsRelease()) {
       return false;
     } else if (mayRun(expectedBytes)) {
-      turnsLeftInSlice -= isInSlice ? 1 : 0;
       return true;
     }
     stalled.add(activation, expectedBytes);
@@ -221,31 +212,9 @@ public final class Tenancy implements TenancyView {
 
   private boolean mayRun(int expectedBytes) {
     checkWindow();
-    return (!isInSlice || turnsLeftInSlice > 0)
-        && mayStart(expectedBytes)
+    return mayStart(expectedBytes)
         && shared.buffers().node().hasRoomFor(expectedBytes)
         && shared.memory().allowsTurns();
-  }
-
-  /**
-   * Runs something that may make thousands of objects ready at once, as the answers to an heir's
-   * claims do. Only a slice of their turns starts in each pass of the loop, and the rest are
-   * stalled, so the calls of the host's other objects do not wait behind them all.
-   */
-  void startInSlices(Runnable readying) {
-    turnsLeftInSlice = isNextSliceDue ? 0 : TURNS_PER_SLICE;
-    isInSlice = true;
-    readying.run();
-    isInSlice = false;
-    if (turnsLeftInSlice == 0 && !isNextSliceDue) {
-      isNextSliceDue = true;
-      shared.context().loop().execute(this::startNextSlice);
-    }
-  }
-
-  private void startNextSlice() {
-    isNextSliceDue = false;
-    startInSlices(() -> stalled.wake(this::mayRun));
   }
 
   /**
@@ -296,12 +265,9 @@ public final class Tenancy implements TenancyView {
     gate.release();
     recentKeys.forgetOld(stream.lastApplied(), nanoTime());
     claims.applied(result.getNumber());
-    startInSlices(
-        () -> {
-          result.getClaimsList().forEach(this::decided);
-          checkWindow();
-          stalled.wake(this::mayRun);
-        });
+    result.getClaimsList().forEach(this::decided);
+    checkWindow();
+    stalled.wake(this::mayRun);
     if (!isValid()) {
       // The answer took too long to be of use, so renew at once.
       stream.nextBatch();

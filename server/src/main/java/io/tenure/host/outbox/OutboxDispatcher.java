@@ -20,7 +20,6 @@ import io.tenure.wire.Commit;
 import io.tenure.wire.OutboxHead;
 import io.tenure.wire.OutboxItem;
 import io.tenure.wire.OutboxWakes;
-import io.tenure.wire.Priority;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.time.Duration;
@@ -342,12 +341,7 @@ public final class OutboxDispatcher {
                       }
                     });
     activation.markUsed();
-    Call call =
-        Call.newBuilder()
-            .setObject(object())
-            .setMethod(method)
-            .setPriority(Priority.RECOVERY)
-            .build();
+    Call call = Call.newBuilder().setObject(object()).setMethod(method).build();
     activation.enqueue(call, plan, replier);
   }
 

@@ -148,17 +148,6 @@ public final class ShardClient implements DeploymentFence.ShardView {
     return shared.claimPolicy().declines() || isShardTooFar();
   }
 
-  /** In how many shares, counted from the first, it is willing to claim. */
-  private int willingShares() {
-    if (!declinesClaims()) {
-      return Shares.COUNT;
-    }
-    ClaimPolicy policy = shared.claimPolicy();
-    return policy.isMerelyFull() && !isShardTooFar()
-        ? Shares.keptByFullHost(policy.lagMillis())
-        : 0;
-  }
-
   private boolean isShardTooFar() {
     return lateRenewals.wereRecent(nanoTime())
         || (shared.claimPolicy().awaitsHomeLeaders() && !hasSeenHomeLead && isHomeLedFromAfar());
@@ -178,7 +167,7 @@ public final class ShardClient implements DeploymentFence.ShardView {
 
   /** Empty unless the call would cause a claim that this host declines. */
   public Optional<Status> refusalToClaimFor(Call call) {
-    return Shares.of(call.getObject()) >= willingShares() && !holds(call.getObject())
+    return declinesClaims() && !holds(call.getObject())
         ? ClaimPolicy.refusalOf(call)
         : Optional.empty();
   }
@@ -336,7 +325,7 @@ public final class ShardClient implements DeploymentFence.ShardView {
    * shares whose objects it turns away, and no host has any while commits are slow.
    */
   private void adjustShares() {
-    tenancy.shares.adjust(departure == null && !fit.areCommitsSlow() ? willingShares() : 0);
+    tenancy.shares.adjust(departure == null && !fit.areCommitsSlow() && !declinesClaims());
   }
 
   public void receive(BatchResult result) {

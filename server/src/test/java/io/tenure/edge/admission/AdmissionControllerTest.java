@@ -30,12 +30,10 @@ class AdmissionControllerTest {
   private static final String OBJECT = "counter/x";
   private static final String ON_ANOTHER_LOOP = "counter/calm";
   private static final String WITHOUT_OWNER = "counter/moved";
-  private static final String ONLY_READ = "counter/read";
   private static final Map<String, Hint> OWNERS =
       Map.of(
-          OBJECT, new Hint(2, "host", 7, 1, 3),
-          ON_ANOTHER_LOOP, new Hint(2, "host", 8, 1, 3),
-          ONLY_READ, new Hint(2, "host", 8, 1, 0));
+          OBJECT, new Hint(2, "host", 7, 1),
+          ON_ANOTHER_LOOP, new Hint(2, "host", 8, 1));
 
   private final ManualLoop loop = new ManualLoop();
   private final Limiter waitingCalls = new ByteBudget(0, 64 << 20, 64 << 20).newLimiter();
@@ -66,7 +64,7 @@ class AdmissionControllerTest {
   @Test
   void onePassTakesInMoreAndMore_itSetsALimitBeforeAnyTick() {
     int taken = 0;
-    while (taken < 100_000 && admission.admit(hog, OBJECT, true, taken, _ -> {}) != null) {
+    while (taken < 100_000 && admission.admit(hog, OBJECT, taken, _ -> {}) != null) {
       loop.runFor(++taken % 100 == 0 ? 1 : 0);
     }
 
@@ -79,14 +77,6 @@ class AdmissionControllerTest {
 
     assertThat(admittedOf(100, ON_ANOTHER_LOOP)).isZero();
     assertThat(admittedOf(10_000, WITHOUT_OWNER)).isEqualTo(10_000);
-  }
-
-  @Test
-  void aReadHasFoundTheNewOwner_theFirstWriteStillCountsAsRecovery() {
-    overloadTheLane();
-
-    assertThat(admission.admit(hog, ONLY_READ, false, 0, _ -> {})).isNull();
-    assertThat(admission.admit(hog, ONLY_READ, true, 0, _ -> {})).isNotNull();
   }
 
   @Test
@@ -148,35 +138,16 @@ class AdmissionControllerTest {
   }
 
   @Test
-  void recoveryHasTakenManyPlaces_otherCallsWaitLongerBeforeTheyAreRefused() {
+  void noPlaceComesFree_aCallIsRefusedAfterItsPatience() {
     overloadTheLane();
     call("ordinary", hog, OBJECT);
-    admittedOf(1000, WITHOUT_OWNER);
 
-    loop.runFor(3000);
+    loop.runFor(350);
     assertThat(refused).isEmpty();
 
-    loop.runFor(2000);
+    loop.runFor(150);
     assertThat(refused).containsExactly("ordinary");
     assertThat(waitingCalls.bytes()).isZero();
-  }
-
-  @Test
-  void recoveryIsLongOver_callsAreRefusedQuicklyAgain() {
-    overloadTheLane();
-    admittedOf(1000, WITHOUT_OWNER);
-    for (int tick = 0; tick < 600; tick++) {
-      passes(1, 200, 5000, 0);
-      endOpenCalls(10);
-      for (int i = 0; i < 10; i++) {
-        call("ordinary", new Client(), OBJECT);
-      }
-    }
-
-    call("last", new Client(), OBJECT);
-    loop.runFor(500);
-
-    assertThat(refused).containsExactly("last");
   }
 
   @Test
@@ -303,7 +274,7 @@ class AdmissionControllerTest {
   private void overloadTheLane() {
     passes(6, 300, 5000, 5000);
     Consumer<Result> end;
-    while ((end = admission.admit(new Client(), OBJECT, true, 0, _ -> {})) != null) {
+    while ((end = admission.admit(new Client(), OBJECT, 0, _ -> {})) != null) {
       open.add(end);
       assertThat(open).hasSizeLessThan(2000);
     }
@@ -315,13 +286,13 @@ class AdmissionControllerTest {
   }
 
   private void call(String label, Client client, String object, String method) {
-    Consumer<Result> end = admission.admit(client, object, true, 0, _ -> {});
+    Consumer<Result> end = admission.admit(client, object, 0, _ -> {});
     if (end != null) {
       admitted.add(label);
       open.add(end);
     } else {
       admission.addWaiting(
-          admission.beginWait(client, object, method, true, () -> {}),
+          admission.beginWait(client, object, method, () -> {}),
           WaitingCall.of(100, () -> call(label, client, object, method), _ -> refused.add(label)));
     }
   }
@@ -336,7 +307,7 @@ class AdmissionControllerTest {
   private int admittedOf(int calls, String object) {
     int count = 0;
     for (int i = 0; i < calls; i++) {
-      count += admission.admit(hog, object, true, 0, _ -> {}) == null ? 0 : 1;
+      count += admission.admit(hog, object, 0, _ -> {}) == null ? 0 : 1;
     }
     return count;
   }
