@@ -3,10 +3,24 @@ package io.tenure.loop;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 
-/** Runs tasks one at a time, in the order given. State that only its tasks touch needs no lock. */
+/**
+ * Runs tasks one at a time, in the order given. State that only its tasks touch needs no lock.
+ *
+ * <p>A loop works in passes. A pass takes in what has arrived, runs it, and then runs what was left
+ * for its {@linkplain #atEndOfPass end}.
+ */
 public interface Loop extends Executor {
   /** Monotonic time. Only differences mean anything, and only within one process. */
   long nanoTime();
+
+  /**
+   * {@link #nanoTime} as it was when this pass began, at the price of reading a field. It is never
+   * ahead, but a process can be frozen within a pass. So it may start a lease, and must never show
+   * that one still lasts. Only the loop's own tasks may ask.
+   */
+  default long passNanos() {
+    return nanoTime();
+  }
 
   /** Wall-clock time, which may be wrong and may jump. No promise rests on it. */
   long wallMillis();
@@ -26,6 +40,14 @@ public interface Loop extends Executor {
 
   /** Runs the task ahead of those that are waiting, if this loop can. Any thread may call this. */
   default void executeFirst(Runnable task) {
+    execute(task);
+  }
+
+  /**
+   * Runs the task once the work that is waiting has been done, and before the loop sleeps. Only the
+   * loop's own tasks may call this. Most use an {@link EndOfPass}, which asks once for each pass.
+   */
+  default void atEndOfPass(Runnable task) {
     execute(task);
   }
 
