@@ -46,6 +46,14 @@ A default is a tag in a comment, because it must work at any depth and follow it
 
 An effect's result that contradicts its type is stored and marked as unchecked. It is often a service's answer under a cast, and a refusal would report a payment as failed that has been made.
 
+Three rules guessed, and each missed a change. They now refuse what they cannot know.
+
+| Guess | What it missed | Rule |
+|---|---|---|
+| A variant goes on as the one with the most similar members | a member that moves among variants which look alike | A variant is paired with every one that can read it, unless it is still there unchanged |
+| A constant of a string `enum` may be renamed freely | a swap together with a rename, and an `enum` that names members | A text that gets another name is doubtful, as a number is. A plain rename now needs a migration that returns its value |
+| A mapped type that mentions any `X[Y]` keeps its source's defaults | `{ [K in keyof Prices]: Rates[K] }` | Only `T[K]` itself does. A `DeepReadonly<T>` therefore has no defaults |
+
 ## Cost
 
 A TypeScript value that needs notes is checked and encoded twice, and is some bytes longer. No regular expression is matched any more when a class is constructed. Neither was measured.

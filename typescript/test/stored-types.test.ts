@@ -147,6 +147,15 @@ const CHANGES: [string, unknown, string, unknown][] = [
   ["{ quantity?: number; [k: string]: unknown }", { quantity: 1, x: 1 }, "Partial<Open>", REFUSED],
   ["{ id?: string; [k: string]: unknown }", { x: 1 }, "Partial<Open>", { x: 1 }],
   ["{ id: string }", { id: "a" }, "Readonly<Levelled>", { id: "a", level: 5 }],
+  ["{ id: string }", { id: "a" }, 'Omit<Levelled, "x">', { id: "a", level: 5 }],
+  ["{ id: string }", { id: "a" }, "{ [K in keyof Levelled]: Levelled[K] }", { id: "a", level: 5 }],
+  ["{ id: string }", { id: "a" }, "{ [K in keyof Levelled]: Rates[K] }", REFUSED],
+  [
+    "{ id: number }",
+    { id: 1 },
+    "{ [K in keyof Levelled]: Levelled[K] extends 0 ? 0 : number }",
+    REFUSED,
+  ],
   ["{ id: number }", { id: 1 }, "{ [K in keyof Levelled]: number }", REFUSED],
   ["{ id: number }", { id: 1 }, "Readonly<{ [K in keyof Levelled]: number }>", REFUSED],
   ["Three[]", [1, 4], "Two[]", REFUSED],
@@ -156,6 +165,7 @@ const CHANGES: [string, unknown, string, unknown][] = [
 
 test("another type reads a value as it was meant, or refuses it", async () => {
   const field = await fieldsOf(`
+    type Rates = { id: string; level: number };
     type Levelled = { id: string; /** @ifAbsent 5 */ level: number };
     type Open = { count: number; [other: string]: unknown };
     enum Three { A = 1, B = 2, C = 4 }

@@ -78,15 +78,37 @@ interface MappedMember extends ts.Symbol {
   links?: { mappedType?: { declaration: ts.MappedTypeNode }; syntheticOrigin?: ts.Symbol };
 }
 
-/** A mapped type that takes only the keys of another, and no `T[K]`, holds other values under them. */
+/** Only a mapped type whose members are exactly `T[K]` is known to hold the same values as `T`. */
 function isRetyped({ links }: MappedMember): boolean {
-  const looksUp = (node: ts.Node): boolean =>
-    ts.isIndexedAccessTypeNode(node) || Boolean(node.forEachChild(looksUp));
-  const template = links?.mappedType?.declaration.type;
+  const mapping = links?.mappedType?.declaration;
   return Boolean(
-    (template && !looksUp(template)) ||
+    (mapping && !keepsValues(mapping)) ||
     (links?.syntheticOrigin && isRetyped(links.syntheticOrigin)),
   );
+}
+
+function keepsValues({ type: value, typeParameter: key }: ts.MappedTypeNode): boolean {
+  return (
+    value !== undefined &&
+    ts.isIndexedAccessTypeNode(value) &&
+    value.indexType.getText() === key.name.text &&
+    value.objectType.getText() === ownerOfKeys(key)?.getText()
+  );
+}
+
+/** The `T` of `K in keyof T`, or of `P in K` where `K extends keyof T`. */
+function ownerOfKeys({ constraint }: ts.TypeParameterDeclaration): ts.TypeNode | undefined {
+  if (!constraint || ts.isTypeOperatorNode(constraint)) {
+    return constraint?.type;
+  }
+  for (let scope: ts.Node = constraint; !ts.isSourceFile(scope); scope = scope.parent) {
+    const { typeParameters } = scope as Partial<ts.TypeAliasDeclaration>;
+    const parameter = typeParameters?.find(({ name }) => name.text === constraint.getText());
+    if (parameter) {
+      return ownerOfKeys(parameter);
+    }
+  }
+  return undefined;
 }
 
 function tagBefore(node: ts.Node): RegExpExecArray | undefined {

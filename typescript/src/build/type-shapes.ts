@@ -195,7 +195,9 @@ export class ShapeTable {
     }
     return {
       kind: "struct",
-      members: Object.fromEntries(members.map((it) => [it.name, this.#ofMember(it)])),
+      members: Object.fromEntries(
+        members.map((it) => [it.name, { ...this.#ofMember(it), ...labelOf(it) }]),
+      ),
       others: others ? this.#refer(others) : null,
       ...(others && !type.getStringIndexType() && { mayBeArray: true }),
     };
@@ -217,6 +219,13 @@ export class ShapeTable {
     const shape = this.#refer([type, this.checker.getUndefinedType()]);
     return { shape, ifAbsent: "DECLARED", isOptional, ...(initial !== "undefined" && { initial }) };
   }
+}
+
+/** The compiler notes the type that names a mapped or computed member, but has no public way to ask. */
+function labelOf(member: ts.Symbol & { links?: { nameType?: ts.Type } }): { label?: string } {
+  const key = member.links?.nameType;
+  const label = key?.isLiteral() && nameInEnum(key);
+  return label ? { label } : {};
 }
 
 function nameInEnum(type: ts.LiteralType): string | undefined {

@@ -52,4 +52,6 @@ export interface Member {
   isOptional: boolean;
   /** The JSON of its `@ifAbsent`, unless that says `undefined`. */
   initial?: string;
+  /** The constant of an enum whose value is its name, as in `Record<Colour, number>`. */
+  label?: string;
 }

@@ -29,6 +29,10 @@ enum SwappedTexts {
   A = "b",
   B = "a",
 }
+enum SwappedAndRenamed {
+  X = "b",
+  Y = "a",
+}
 
 type Tree<T> = { parts: Tree<T>[] } | { leaf: T };
 
@@ -65,6 +69,28 @@ export class Before extends DurableObject {
   #relabelled = this.map<Texts>("relabelled");
   #swappedTexts = this.map<Texts>("swappedTexts");
   #movedIntoVariant = this.map<{ a?: 1; in: { k: "x" } | { k: "y" } }>("movedIntoVariant");
+  #swappedAndRenamed = this.map<Texts>("swappedAndRenamed");
+  #swappedBesideItsLike = this.map<{ x: Texts; y: Texts }>("swappedBesideItsLike");
+  #swappedKeys = this.map<Record<Texts, number>>("swappedKeys");
+  #renumberedKeys = this.map<Record<Two, number>>("renumberedKeys");
+  #namedTexts = this.map<"a" | "b">("namedTexts");
+  #movedAmongLikeVariants = this.map<{ a?: 1; in: { v: string } | { v: number } }>(
+    "movedAmongLikeVariants",
+  );
+  #movedIntoOneOfTwoLists = this.map<{ a?: 1; in: { b: 1 }[] | Set<string> }>(
+    "movedIntoOneOfTwoLists",
+  );
+  #movedOutOfOneOfTwoLists = this.map<{ in: { a?: 1; b: 1 }[] | string[] }>(
+    "movedOutOfOneOfTwoLists",
+  );
+  #movedIntoANewVariant = this.map<{ a?: 1; in: { b: 1 } }>("movedIntoANewVariant");
+  #movedIntoALikeVariant = this.map<{ a?: 1; in: { b: 1 } | { a?: 1; b: 1 } }>(
+    "movedIntoALikeVariant",
+  );
+  #addedBesideLikeVariants = this.map<{ in: ({ b: 1 }[] | { a?: 1; b: 1 }[])[] }>(
+    "addedBesideLikeVariants",
+  );
+  #addedToALikeVariant = this.map<({ b: 1 } | { a?: 1; b: 1 })[]>("addedToALikeVariant");
   #sameVariants =
     this.map<({ a: string } | { b: string; a?: 1 } | { c: string })[]>("sameVariants");
 }
@@ -102,6 +128,26 @@ export class After extends DurableObject {
   #relabelled = this.map<RenamedTexts>("relabelled");
   #swappedTexts = this.map<SwappedTexts>("swappedTexts");
   #movedIntoVariant = this.map<{ in: { k: "x" } | { k: "y"; a?: 1 } }>("movedIntoVariant");
+  #swappedAndRenamed = this.map<SwappedAndRenamed>("swappedAndRenamed");
+  #swappedBesideItsLike = this.map<{ x: SwappedTexts; y: Texts }>("swappedBesideItsLike");
+  #swappedKeys = this.map<Record<SwappedTexts, number>>("swappedKeys");
+  #renumberedKeys = this.map<Record<Swapped, number>>("renumberedKeys");
+  #namedTexts = this.map<Texts>("namedTexts");
+  #movedAmongLikeVariants = this.map<{ in: { v: string; a?: 1 } | { v: number; a?: 1 } }>(
+    "movedAmongLikeVariants",
+  );
+  #movedIntoOneOfTwoLists = this.map<{ in: { a?: 1; b: 1 }[] | Set<string> }>(
+    "movedIntoOneOfTwoLists",
+  );
+  #movedOutOfOneOfTwoLists = this.map<{ a?: 1; in: { b: 1 }[] | string[] }>(
+    "movedOutOfOneOfTwoLists",
+  );
+  #movedIntoANewVariant = this.map<{ in: { b: 1 } | { a?: 1; b: 1 } }>("movedIntoANewVariant");
+  #movedIntoALikeVariant = this.map<{ in: { a?: 1; b: 1 } }>("movedIntoALikeVariant");
+  #addedBesideLikeVariants = this.map<{ c?: 1; in: ({ b: 1 }[] | { a?: 1; b: 1 }[])[] }>(
+    "addedBesideLikeVariants",
+  );
+  #addedToALikeVariant = this.map<({ b: 1 } | { a?: 1; b: 1; c?: 1 })[]>("addedToALikeVariant");
   #sameVariants =
     this.map<({ a: string } | { b: string; a?: 1 } | { c: string; d?: 1 })[]>("sameVariants");
 }

@@ -18,7 +18,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -39,19 +41,31 @@ final class Comparison {
   /** Shapes may be recursive, so a pair counts as certain from the moment that it is first met. */
   private final Set<Pair> met = new HashSet<>();
 
-  private Comparison(List<Shape> written, List<Shape> read) {
+  Comparison(List<Shape> written, List<Shape> read) {
     this.written = written;
     this.read = read;
   }
 
   static Optional<Doubt> of(List<Shape> written, List<Shape> read) {
     var comparison = new Comparison(written, read);
+    return comparison.settle(() -> comparison.compare(0, 0));
+  }
+
+  /** Whether one option of the written table can be read as one of the other. */
+  boolean isCertain(Shape before, Shape now) {
+    return settle(() -> compareOne(before, now)).isEmpty();
+  }
+
+  private Optional<Doubt> settle(Supplier<Optional<Doubt>> verdict) {
     while (true) {
-      int known = comparison.doubts.size();
-      comparison.met.clear();
-      Optional<Doubt> doubt = comparison.compare(0, 0);
+      int known = doubts.size();
+      Optional<Doubt> doubt = verdict.get();
+      if (doubts.size() == known) {
+        return doubt;
+      }
       // A verdict may have rested on a pair that has turned out doubtful since.
-      if (doubt.isPresent() || comparison.doubts.size() == known) {
+      met.clear();
+      if (doubt.isPresent()) {
         return doubt;
       }
     }
@@ -104,7 +118,10 @@ final class Comparison {
   /** Whether its values show that they are none of these options. */
   private boolean isKnownByName(Shape option, List<Shape> now) {
     return switch (option) {
-      case Constant constant -> constant.name().equals(constant.stored());
+      case Constant constant ->
+          constant.name().equals(constant.stored())
+              && now.stream()
+                  .noneMatch(it -> it instanceof Constant other && areStoredAlike(constant, other));
       case Struct struct -> tagOf(struct, written).isPresent() && rivalsOf(struct, now).isEmpty();
       default -> false;
     };
@@ -142,10 +159,8 @@ final class Comparison {
 
   private Doubt doubtAbout(Shape option, List<Shape> now) {
     if (option instanceof Constant constant) {
-      return new Doubt(
-          "has stored %s as %s, which no longer means that"
-              .formatted(constant.name(), constant.stored()),
-          Remedy.MIGRATION);
+      return otherMeaning(
+          constant.label() == null ? constant.name() : constant.label(), constant.stored());
     }
     return rivalsOf(option, now).stream()
         .filter(it -> !(it instanceof Scalar))
@@ -167,13 +182,27 @@ final class Comparison {
     };
   }
 
-  /** A number keeps its meaning if it gains or loses a name, but not if it gets another. */
+  private static Doubt otherMeaning(String name, String stored) {
+    return new Doubt(
+        "has stored %s as %s, which no longer means that".formatted(name, stored),
+        Remedy.MIGRATION);
+  }
+
+  private static boolean areStoredAlike(Constant one, Constant other) {
+    return one.scalar().equals(other.scalar()) && one.stored().equals(other.stored());
+  }
+
+  private static boolean isRelabelled(String before, String now) {
+    return before != null && now != null && !before.equals(now);
+  }
+
+  /** A constant keeps its meaning if it gains or loses a name, but not if it gets another. */
   private static boolean isSameValue(Shape before, Shape now) {
-    if (before instanceof Constant(var scalar, var stored, var name, _)) {
+    if (before instanceof Constant(var scalar, var stored, var name, var label)) {
       return now.equals(new Scalar(scalar))
           || (now instanceof Constant other
-              && other.scalar().equals(scalar)
-              && other.stored().equals(stored)
+              && areStoredAlike((Constant) before, other)
+              && !isRelabelled(label, other.label())
               && (other.name().equals(name) || other.name().equals(stored) || name.equals(stored)));
     }
     return before instanceof Scalar && before.equals(now);
@@ -185,13 +214,9 @@ final class Comparison {
           new Doubt("now needs %d elements".formatted(now.required()), Remedy.MIGRATION));
     }
     return IntStream.range(0, Math.max(before.parts().size(), now.parts().size()))
-        .mapToObj(at -> compare(partOf(before, at), partOf(now, at)).map(it -> it.within("[]")))
+        .mapToObj(at -> compare(before.partAt(at), now.partAt(at)).map(it -> it.within("[]")))
         .flatMap(Optional::stream)
         .findFirst();
-  }
-
-  private static int partOf(Container container, int position) {
-    return container.parts().get(Math.min(position, container.parts().size() - 1));
   }
 
   private Optional<Doubt> compareVariants(Variants before, Variants now) {
@@ -213,8 +238,12 @@ final class Comparison {
   private Optional<Doubt> compareStructs(Struct before, Struct now) {
     for (Map.Entry<String, Member> old : before.members().entrySet()) {
       Member member = now.members().get(old.getKey());
-      int to = member != null ? member.shape() : now.others().orElse(-1);
-      Optional<Doubt> doubt = to < 0 ? Optional.empty() : compare(old.getValue().shape(), to);
+      if (member != null && isRelabelled(old.getValue().label(), member.label())) {
+        return Optional.of(otherMeaning(old.getValue().label(), old.getKey()));
+      }
+      OptionalInt to = now.shapeOf(old.getKey());
+      Optional<Doubt> doubt =
+          to.isEmpty() ? Optional.empty() : compare(old.getValue().shape(), to.getAsInt());
       if (doubt.isPresent()) {
         return doubt.map(it -> it.within(old.getKey()));
       }

@@ -1,23 +1,14 @@
 package io.tenure.runtime.shapes;
 
-import static java.util.stream.Collectors.groupingBy;
-
 import io.tenure.runtime.shapes.Doubt.Remedy;
-import io.tenure.runtime.shapes.Shape.Constant;
+import io.tenure.runtime.shapes.Parts.Part;
 import io.tenure.runtime.shapes.Shape.Container;
 import io.tenure.runtime.shapes.Shape.IfAbsent;
 import io.tenure.runtime.shapes.Shape.Struct;
-import io.tenure.runtime.shapes.Shape.Variants;
-import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Finds a member that one part of a value has lost while another part has gained one. A {@link
@@ -28,9 +19,6 @@ import java.util.stream.Stream;
  * member of the same name that has no declared default.
  */
 final class MovedMembers {
-  /** The shapes with which one part was written and is read. */
-  private record Part(Shape before, Shape now) {}
-
   private record Changes(Set<String> lost, Set<String> gained) {
     Changes() {
       this(new TreeSet<>(), new TreeSet<>());
@@ -42,14 +30,11 @@ final class MovedMembers {
     }
   }
 
-  private final List<Shape> written;
-  private final List<Shape> read;
+  private final Parts parts;
   private final boolean isJava;
-  private final Map<Part, List<Part>> inner = new LinkedHashMap<>();
 
   private MovedMembers(List<Shape> written, List<Shape> read, Place.Language language) {
-    this.written = written;
-    this.read = read;
+    this.parts = new Parts(written, read);
     this.isJava = language == Place.Language.JAVA;
   }
 
@@ -58,11 +43,11 @@ final class MovedMembers {
   }
 
   private Optional<Doubt> find() {
-    List<Part> whole = partsAt(0, 0).toList();
+    List<Part> whole = parts.outermost();
     Changes all = changesWithin(whole);
     return clash(all, all).isEmpty()
         ? Optional.empty()
-        : allWithin(whole).stream().flatMap(part -> doubtAbout(part).stream()).findFirst();
+        : parts.allWithin(whole).stream().flatMap(part -> doubtAbout(part).stream()).findFirst();
   }
 
   /** A value has one of its variants, but all of its members, and any number of elements. */
@@ -72,7 +57,7 @@ final class MovedMembers {
       return clash(elements, elements);
     } else if (part.before() instanceof Struct) {
       Changes earlier = changesOf(part);
-      for (Part member : innerOf(part)) {
+      for (Part member : parts.innerOf(part)) {
         Changes next = changesWithin(List.of(member));
         Optional<Doubt> doubt = clash(earlier, next).or(() -> clash(next, earlier));
         if (doubt.isPresent()) {
@@ -101,9 +86,9 @@ final class MovedMembers {
         Remedy.DEFAULT_UNLESS_RENAMED);
   }
 
-  private Changes changesWithin(List<Part> parts) {
+  private Changes changesWithin(List<Part> outer) {
     var changes = new Changes();
-    allWithin(parts).forEach(part -> changes.add(changesOf(part)));
+    parts.allWithin(outer).forEach(part -> changes.add(changesOf(part)));
     return changes;
   }
 
@@ -119,95 +104,5 @@ final class MovedMembers {
           .forEach(changes.gained()::add);
     }
     return changes;
-  }
-
-  private Set<Part> allWithin(List<Part> parts) {
-    Set<Part> found = new LinkedHashSet<>(parts);
-    var waiting = new ArrayDeque<>(parts);
-    while (!waiting.isEmpty()) {
-      innerOf(waiting.remove()).stream().filter(found::add).forEach(waiting::add);
-    }
-    return found;
-  }
-
-  private List<Part> innerOf(Part part) {
-    return inner.computeIfAbsent(part, _ -> findInner(part).toList());
-  }
-
-  private Stream<Part> findInner(Part part) {
-    return switch (part) {
-      case Part(Struct before, Struct now) ->
-          Stream.concat(
-              shared(before.members(), now.members())
-                  .flatMap(
-                      it ->
-                          partsAt(before.members().get(it).shape(), now.members().get(it).shape())),
-              before.others().isPresent() && now.others().isPresent()
-                  ? partsAt(before.others().getAsInt(), now.others().getAsInt())
-                  : Stream.empty());
-      case Part(Variants before, Variants now) ->
-          shared(before.byName(), now.byName())
-              .flatMap(it -> partsAt(before.byName().get(it), now.byName().get(it)));
-      case Part(Container before, Container now) ->
-          IntStream.range(0, Math.min(before.parts().size(), now.parts().size()))
-              .boxed()
-              .flatMap(at -> partsAt(before.parts().get(at), now.parts().get(at)));
-      default -> Stream.empty();
-    };
-  }
-
-  private static Stream<String> shared(Map<String, ?> some, Map<String, ?> others) {
-    return some.keySet().stream().filter(others::containsKey).sorted();
-  }
-
-  /** A container in a union is followed only if no other is of its kind, as beside a null. */
-  private Stream<Part> partsAt(int from, int to) {
-    var before = Comparison.optionsOf(written, from).stream().collect(groupingBy(Shape::getClass));
-    var now = Comparison.optionsOf(read, to).stream().collect(groupingBy(Shape::getClass));
-    return Stream.concat(
-        pairsOf(structsIn(before), structsIn(now)),
-        Stream.of(Variants.class, Container.class)
-            .filter(kind -> before.getOrDefault(kind, List.of()).size() == 1)
-            .filter(kind -> now.getOrDefault(kind, List.of()).size() == 1)
-            .map(kind -> new Part(before.get(kind).getFirst(), now.get(kind).getFirst())));
-  }
-
-  private static List<Struct> structsIn(Map<? extends Class<?>, List<Shape>> byKind) {
-    return byKind.getOrDefault(Struct.class, List.of()).stream().map(Struct.class::cast).toList();
-  }
-
-  /** An object variant goes on as the one with its tags that has the most similar members. */
-  private Stream<Part> pairsOf(List<Struct> before, List<Struct> now) {
-    boolean isAlone = before.size() == 1 && now.size() == 1;
-    return before.stream()
-        .flatMap(
-            old ->
-                closestTo(
-                    old,
-                    isAlone ? now : now.stream().filter(it -> !haveOtherTags(old, it)).toList())
-                    .map(it -> new Part(old, it))
-                    .stream());
-  }
-
-  /** Empty if several are as close, since a wrong pair would show changes that nobody made. */
-  private static Optional<Struct> closestTo(Struct old, List<Struct> rivals) {
-    return rivals.stream().collect(groupingBy(it -> differingMembers(old, it))).entrySet().stream()
-        .min(Map.Entry.comparingByKey())
-        .filter(it -> it.getValue().size() == 1)
-        .map(it -> it.getValue().getFirst());
-  }
-
-  private boolean haveOtherTags(Struct before, Struct now) {
-    return shared(before.members(), now.members())
-        .anyMatch(
-            name ->
-                written.get(before.members().get(name).shape()) instanceof Constant one
-                    && read.get(now.members().get(name).shape()) instanceof Constant other
-                    && !one.stored().equals(other.stored()));
-  }
-
-  private static long differingMembers(Struct before, Struct now) {
-    long common = shared(before.members(), now.members()).count();
-    return before.members().size() - 2 * common + now.members().size();
   }
 }

@@ -26,7 +26,6 @@ public record Objection(Written earlier, String text) {
       problem =
           Comparison.of(earlier.shapes(), read)
               .or(() -> MovedMembers.of(earlier.shapes(), read, now.language()))
-              .or(() -> SwappedTexts.of(earlier.shapes(), read))
               .map(doubt -> explain(doubt, earlier.version(), now));
     } else {
       // A later version is that of code which has been rolled back. Its values say so themselves.

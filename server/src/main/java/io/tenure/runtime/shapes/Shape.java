@@ -39,7 +39,7 @@ public sealed interface Shape {
    *
    * @param stored the text of what is stored
    * @param name what the code calls it. That differs if an enum is stored as numbers
-   * @param label its name in a TypeScript enum of texts, which may change freely. Null for others
+   * @param label its name in a TypeScript enum of texts, which is not stored. Null for others
    */
   record Constant(
       String scalar,
@@ -65,6 +65,10 @@ public sealed interface Shape {
     public Container(String name, List<Integer> parts) {
       this(name, parts, 0);
     }
+
+    int partAt(int position) {
+      return parts.get(Math.min(position, parts.size() - 1));
+    }
   }
 
   /**
@@ -72,10 +76,25 @@ public sealed interface Shape {
    *
    * @param others the shape of all further members, if it has an index signature
    */
-  record Struct(Map<String, Member> members, OptionalInt others) implements Shape {}
+  record Struct(Map<String, Member> members, OptionalInt others) implements Shape {
+    /** The shape with which it reads a member of this name, if any. */
+    OptionalInt shapeOf(String name) {
+      Member member = members.get(name);
+      return member == null ? others : OptionalInt.of(member.shape());
+    }
+  }
 
-  /** One member of a {@link Struct}. */
-  record Member(int shape, IfAbsent ifAbsent) {}
+  /**
+   * One member of a {@link Struct}.
+   *
+   * @param label the constant of a TypeScript enum whose value is its name. Null for others
+   */
+  record Member(
+      int shape, IfAbsent ifAbsent, @JsonInclude(JsonInclude.Include.NON_NULL) String label) {
+    public Member(int shape, IfAbsent ifAbsent) {
+      this(shape, ifAbsent, null);
+    }
+  }
 
   /** What a member is in a stored value that lacks it. */
   enum IfAbsent {

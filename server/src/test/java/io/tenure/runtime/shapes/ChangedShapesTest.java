@@ -40,7 +40,9 @@ class ChangedShapesTest {
         "removedText",
         "removedVariant",
         "madeJson",
-        "relabelled",
+        "namedTexts",
+        "addedBesideLikeVariants",
+        "addedToALikeVariant",
         "sameVariants",
         "recursive"
       })
@@ -70,6 +72,16 @@ class ChangedShapesTest {
           removedNumber      | has stored C as 2
           swappedTexts       | has stored A as a
           movedIntoVariant   | has lost 'a' in one part and gained 'a' in another
+          relabelled         | has stored B as b
+          swappedAndRenamed  | which no longer means that
+          swappedBesideItsLike | its 'x' has stored
+          swappedKeys        | which no longer means that
+          renumberedKeys     | which no longer means that
+          movedAmongLikeVariants | has lost 'a' in one part and gained 'a' in another
+          movedIntoOneOfTwoLists | has lost 'a' in one part and gained 'a' in another
+          movedOutOfOneOfTwoLists | has lost 'a' in one part and gained 'a' in another
+          movedIntoANewVariant | has lost 'a' in one part and gained 'a' in another
+          movedIntoALikeVariant | has lost 'a' in one part and gained 'a' in another
           renumbered         | has stored A as 0
           """)
   void changeIsNotCertain_theObjectionSaysWhatHasChanged(String field, String words) {
