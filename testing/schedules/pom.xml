@@ -21,6 +21,11 @@
       <artifactId>tenure-server</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.tenure</groupId>
+      <artifactId>tenure-testkit</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 
   <build>

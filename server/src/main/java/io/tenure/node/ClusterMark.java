@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.tenure.kv.Folders;
+import io.tenure.raft.ClosedReplica;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -118,6 +119,7 @@ final class ClusterMark {
     Path aside = groups.resolve("unclaimed-" + UUID.randomUUID());
     Folders.create(aside);
     for (Path replica : replicas) {
+      new ClosedReplica(replica).completeLog();
       Folders.rename(replica, aside.resolve(replica.getFileName()));
     }
     log.warn(

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * as bad only if it fails many times, both before and after the disk has synced the copy. And the
  * original is kept, which also keeps the sector from being used again.
  */
-record BadSectors(Path replicaFolder, Reader disk) {
+public record BadSectors(Path replicaFolder, Reader disk) {
   private static final int SECTOR_BYTES = 512;
   private static final int BLOCK_BYTES = 256 << 10;
   private static final int TRIES = 8;
@@ -28,11 +28,16 @@ record BadSectors(Path replicaFolder, Reader disk) {
   private static final byte FILLER = 0x55;
 
   /** Fills the array from a file, or throws. */
-  interface Reader {
+  public interface Reader {
     void read(RandomAccessFile file, long offset, byte[] bytes) throws IOException;
   }
 
-  BadSectors(Path replicaFolder) {
+  /** Reads a file that has no bad sectors. */
+  public interface CopyReader {
+    void read(Path copy) throws IOException;
+  }
+
+  public BadSectors(Path replicaFolder) {
     this(
         replicaFolder,
         (file, offset, bytes) -> {
@@ -62,6 +67,24 @@ record BadSectors(Path replicaFolder, Reader disk) {
       }
     }
     return replaced;
+  }
+
+  /**
+   * For a file that the replica shares with others, and so must not replace: shows the caller a
+   * copy of it. Returns false if none of its sectors counts as bad.
+   */
+  public boolean tryToReadAround(Path path, CopyReader reader) throws IOException {
+    Path copy = replicaFolder.resolve("readable.next");
+    try (var file = new RandomAccessFile(path.toFile(), "r")) {
+      if (!copyIfBad(file, copy)) {
+        return false;
+      }
+      keepOriginal(path);
+      reader.read(copy);
+      return true;
+    } finally {
+      Files.deleteIfExists(copy);
+    }
   }
 
   private boolean isReadable(RandomAccessFile file) throws IOException {

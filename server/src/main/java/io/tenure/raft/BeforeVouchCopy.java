@@ -56,7 +56,8 @@ final class BeforeVouchCopy {
     if (engine.raft.syncedIndex() == last.index()) {
       engine.aside(
           () -> {
-            if (engine.checkpointer.tryBetweenCheckpoints(() -> copy(last))) {
+            if (engine.completeLogFiles()
+                && engine.checkpointer.tryBetweenCheckpoints(() -> copy(last))) {
               settledTerm = leaderTerm;
             }
           });
@@ -113,7 +114,7 @@ final class BeforeVouchCopy {
         // The check below finds it gone.
       }
       if (Files.notExists(file)) {
-        // The checkpoint covers this file and the older ones. It may be overwritten by now.
+        // The checkpoint covers this file and the older ones. It may have been cut down by now.
         Files.deleteIfExists(copy);
         break;
       }

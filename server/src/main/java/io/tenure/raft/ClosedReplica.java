@@ -5,7 +5,9 @@ import io.tenure.kv.DiskException;
 import io.tenure.kv.Folders;
 import io.tenure.kv.Rocks;
 import io.tenure.kv.RocksTable;
+import io.tenure.raft.core.Entry;
 import io.tenure.raft.log.PrecedingTerms;
+import io.tenure.raft.log.Redo;
 import io.tenure.raft.log.SetAsideLog;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,11 +35,22 @@ public record ClosedReplica(Path folder) {
         for (long index = log.firstIndex(); index <= log.lastIndex(); index++) {
           entries.add(log.dataAt(index));
         }
+        for (Entry entry : new Redo(folder).entriesFrom(log.lastIndex() + 1)) {
+          entries.add(entry.namesVoters() ? ByteString.EMPTY : entry.data());
+        }
       } catch (IOException | DiskException e) {
         LOG.warn("Cannot read {}: {}", files, e.toString());
       }
     }
     return entries;
+  }
+
+  /**
+   * After a crash, its last entries may be only in the node's log. This puts them into its folder,
+   * and must come before that is judged or moved.
+   */
+  public void completeLog() throws IOException {
+    new Redo(folder).apply(CommitMarkFile.indexIn(folder));
   }
 
   /** The value that the row had at some commit, from a checkpoint or from the table. */

@@ -8,7 +8,7 @@ import io.tenure.raft.core.Raft;
 import io.tenure.raft.core.Voters;
 import io.tenure.raft.election.RestartGate.Standing;
 import io.tenure.raft.log.EntryLog;
-import io.tenure.raft.log.QueuedLog;
+import io.tenure.raft.log.LogSettings;
 import io.tenure.raft.snapshot.CheckpointTransfers;
 import io.tenure.raft.snapshot.CommitPoint;
 import io.tenure.raft.snapshot.SpareSpace;
@@ -80,15 +80,13 @@ public final class Engine implements AutoCloseable {
 
   private void openLog(Outline outline) {
     long checkpointBytes = context.shared().settings().checkpointBytes();
-    log =
-        QueuedLog.open(
+    var settings =
+        new LogSettings(
             context.folder(),
             Math.clamp(checkpointBytes / 4, 1, MOST_SEGMENT_BYTES),
-            CommitMarkFile.indexIn(context.folder()),
-            context.shared().migration()::keepsOldForm,
-            latch,
-            context.shared().background(),
-            outline::add);
+            context.shared().migration()::keepsOldForm);
+    long committedIndex = CommitMarkFile.indexIn(context.folder());
+    log = context.shared().log().open(settings, committedIndex, latch, outline::add);
   }
 
   /** For the raft loop: does the work unless the replica has failed, and lets Raft act on it. */
@@ -213,6 +211,11 @@ public final class Engine implements AutoCloseable {
    */
   void requireSavedLog() {
     log.requireSaved();
+  }
+
+  /** See {@link EntryLog#completeFiles}. */
+  boolean completeLogFiles() {
+    return log.completeFiles();
   }
 
   boolean isStuck() {

@@ -3,6 +3,7 @@ package io.tenure.raft;
 import io.tenure.flow.ByteBudget;
 import io.tenure.kv.Rocks;
 import io.tenure.loop.Loop;
+import io.tenure.raft.log.NodeLog;
 import io.tenure.raft.snapshot.CheckpointSender;
 import io.tenure.wire.Address;
 import io.tenure.wire.Outbox;
@@ -27,6 +28,7 @@ public record NodeResources(
     Rocks rocks,
     Loop raftLoop,
     ExecutorService background,
+    NodeLog log,
     CheckpointSender checkpointSender,
     MapConfirmer mapConfirmer,
     Migration migration,

@@ -73,6 +73,10 @@ record ReplicaFolders(Path root) {
    */
   void retire(Key replica, long roundedTerm) throws IOException {
     Path tombstone = tombstone(replica);
+    if (roundedTerm > 0 || Divergence.isRecordedIn(of(replica))) {
+      // Only then may its files be kept.
+      new ClosedReplica(of(replica)).completeLog();
+    }
     if (Divergence.isRecordedIn(of(replica))) {
       // It may hold the only copy of some writes, so it is for an operator to delete.
       Folders.rename(of(replica), root.resolve("diverged-" + of(replica).getFileName()));

@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import io.tenure.group.Machine;
 import io.tenure.kv.Rocks;
 import io.tenure.loop.ThreadLoop;
+import io.tenure.raft.log.NodeLog;
 import io.tenure.raft.snapshot.CheckpointSender;
 import io.tenure.wire.Address;
 import io.tenure.wire.Outbox;
@@ -66,6 +67,9 @@ public final class Replicas implements Receiver, AutoCloseable {
       MapConfirmer mapConfirmer,
       Migration migration) {
     raftLoop = new ThreadLoop(node + "-raft-loop");
+    var background =
+        Executors.newCachedThreadPool(
+            Thread.ofPlatform().name(node + "-disk-", 0).daemon().factory());
     shared =
         new NodeResources(
             node,
@@ -74,8 +78,8 @@ public final class Replicas implements Receiver, AutoCloseable {
             outboxes.apply(Address.raft(node)),
             new Rocks(settings.folder(), settings.cacheBytes()),
             raftLoop,
-            Executors.newCachedThreadPool(
-                Thread.ofPlatform().name(node + "-disk-", 0).daemon().factory()),
+            background,
+            new NodeLog(node, settings.folder(), raftLoop::execute, background),
             new CheckpointSender(node),
             mapConfirmer,
             migration,
@@ -214,6 +218,7 @@ public final class Replicas implements Receiver, AutoCloseable {
     }
     replicas.values().stream().map(Replica::stop).toList().forEach(CompletableFuture::join);
     removals.values().forEach(CompletableFuture::join);
+    shared.log().close();
     raftLoop.close();
     shared.checkpointSender().close();
     shared.background().shutdown();

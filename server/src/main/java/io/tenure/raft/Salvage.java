@@ -53,6 +53,7 @@ final class Salvage {
    * be run again.
    */
   static boolean run(Rocks rocks, Path folder) throws IOException {
+    new ClosedReplica(folder).completeLog();
     VoteFile.deleteIfDamaged(folder.resolve("meta"));
     return new Salvage(rocks, folder).mend();
   }

@@ -8,7 +8,7 @@ import io.tenure.coordinator.Coordinator;
 import io.tenure.kv.Rocks;
 import io.tenure.kv.RocksTable;
 import io.tenure.raft.core.Entry;
-import io.tenure.raft.log.legacy.JRaftRecords;
+import io.tenure.raft.log.LogRecord;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.MapChange;
 import io.tenure.wire.NodeInfo;
@@ -167,7 +167,7 @@ class ClusterMarkTest {
     try (var out = Files.newOutputStream(log.resolve("%020d.log".formatted(1)))) {
       for (int i = 0; i < changes.length; i++) {
         var entry = new Entry(i + 1, 1, Entry.Kind.COMMAND, changes[i].toByteString());
-        out.write(JRaftRecords.encode(entry));
+        out.write(LogRecord.encode(entry));
       }
     }
   }

@@ -10,7 +10,6 @@ import com.google.protobuf.Message;
 import io.tenure.kv.DiskException;
 import io.tenure.kv.Folders;
 import io.tenure.raft.core.Checksums;
-import io.tenure.raft.log.RecordPlaces;
 import io.tenure.wire.Address;
 import io.tenure.wire.Leader;
 import io.tenure.wire.RaftMessage;
@@ -40,11 +39,9 @@ class DamageTest extends GroupTestBase {
       group.flushTable("b");
     }
     group.stop("b");
-    Path newest = files("b", "log", ".log").getLast();
-    var records = new RecordPlaces(newest);
-    try (FileChannel log = FileChannel.open(newest, WRITE)) {
-      assertThat(records.totalBytes()).isGreaterThan(5000);
-      log.truncate(records.offsetFromEnd(500));
+    try (FileChannel log = FileChannel.open(files("b", "log", ".log").getLast(), WRITE)) {
+      assertThat(log.size()).isGreaterThan(5000);
+      log.truncate(log.size() - 500);
     }
 
     group.start("b");

@@ -3,7 +3,6 @@ package io.tenure.raft;
 import static io.tenure.raft.Group.await;
 
 import io.tenure.kv.Folders;
-import io.tenure.raft.log.RecordPlaces;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,7 +42,7 @@ class DamagedTailsTest extends GroupTestBase {
     for (String node : HOLDERS) {
       Path log = Folders.list(group.folder(node).resolve("log")).getLast();
       byte[] bytes = Files.readAllBytes(log);
-      bytes[new RecordPlaces(log).offsetFromEnd(LOST * 1000 - 500)] ^= 1;
+      bytes[bytes.length - LOST * 1000 + 500] ^= 1;
       Files.write(log, bytes);
     }
     group.saved.subList(group.saved.size() - LOST, group.saved.size()).clear();

@@ -4,7 +4,6 @@ import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.kv.Folders;
-import io.tenure.raft.log.RecordPlaces;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.RaftMessage.Call;
 import io.tenure.wire.Timeouts;
@@ -48,16 +47,16 @@ class ForgetfulPairTest {
     group.awaitAllSavedOn("b");
     await().until(() -> logBytes("a") == logBytes("b"));
     Path log = Folders.list(group.folder("a").resolve("log")).getLast();
-    var committed = new RecordPlaces(log);
+    long committedBytes = Files.size(log);
     group.network.isolate("b");
     group.notebook("a").propose(TAIL);
-    await().until(() -> logBytes("a") > committed.totalBytes());
+    await().until(() -> logBytes("a") > committedBytes);
     group.stop("a", "b");
     Folders.delete(group.folder("c").resolve("log"));
     Folders.create(group.folder("c").resolve("log"));
     Files.copy(log, group.folder("c").resolve("log").resolve(log.getFileName()));
     try (FileChannel file = FileChannel.open(log, StandardOpenOption.WRITE)) {
-      file.truncate(committed.offsetFromEnd(0));
+      file.truncate(committedBytes);
     }
     group.shrinkAfter = Duration.ofHours(1);
   }
@@ -141,6 +140,6 @@ class ForgetfulPairTest {
   }
 
   private long logBytes(String node) throws IOException {
-    return new RecordPlaces(Folders.list(group.folder(node).resolve("log")).getLast()).totalBytes();
+    return Files.size(Folders.list(group.folder(node).resolve("log")).getLast());
   }
 }

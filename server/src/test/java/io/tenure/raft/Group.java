@@ -334,7 +334,11 @@ final class Group implements AutoCloseable {
         .until(() -> true);
   }
 
+  /** If the replica is running, its files are first given the entries that it has synced. */
   Path folder(String node) {
+    if (nodes.containsKey(node)) {
+      insides(node).ifPresent(it -> it.engine().completeLogFiles());
+    }
     return new ReplicaFolders(root.resolve(node)).of(new ReplicaFolders.Key(id, numbers.get(node)));
   }
 

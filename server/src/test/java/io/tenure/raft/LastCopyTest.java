@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.kv.Folders;
-import io.tenure.raft.log.RecordPlaces;
 import io.tenure.wire.RaftMessage;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -257,8 +256,7 @@ class LastCopyTest extends GroupTestBase {
 
   private void damageTheLastEntryOfCOnA() throws IOException {
     Path file = Folders.list(group.folder("c").resolve("log")).getLast();
-    Path longer = group.folder("a").resolve("log").resolve(file.getFileName());
-    flip(longer, new RecordPlaces(longer).offsetAfter(new RecordPlaces(file).totalBytes() - 1));
+    flip(group.folder("a").resolve("log").resolve(file.getFileName()), (int) Files.size(file) - 1);
   }
 
   private void writeWithoutC(int lines) {

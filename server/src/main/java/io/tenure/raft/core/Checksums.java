@@ -12,21 +12,24 @@ import java.util.zip.CRC32C;
 public final class Checksums extends ByteOutput {
   private final CRC32C crc = new CRC32C();
 
-  private Checksums() {}
-
   public static int of(ByteString body) {
     return of(new byte[0], body);
   }
 
   static int of(byte[] head, ByteString body) {
-    var checksum = new Checksums();
-    checksum.write(head, 0, head.length);
+    return new Checksums().of(head, 0, head.length, body);
+  }
+
+  /** Of a part of an array, and then the body. One thread may call this again and again. */
+  public int of(byte[] head, int offset, int length, ByteString body) {
+    crc.reset();
+    write(head, offset, length);
     try {
-      UnsafeByteOperations.unsafeWriteTo(body, checksum);
+      UnsafeByteOperations.unsafeWriteTo(body, this);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return (int) checksum.crc.getValue();
+    return (int) crc.getValue();
   }
 
   @Override

@@ -23,7 +23,8 @@ public interface EntryLog extends AutoCloseable {
   void requireSaved();
 
   /**
-   * Adds consecutive entries at the end. They need not be written before a sync is asked for.
+   * Adds consecutive entries at the end. They need not be written before a sync is asked for. The
+   * log keeps them for a while after that, but not the list.
    *
    * @param precedingTerm the term of the entry before them, or 0 if there is none
    */
@@ -59,13 +60,19 @@ public interface EntryLog extends AutoCloseable {
    */
   List<Entry> read(long firstIndex, long lastIndex, int mostBytes) throws IOException;
 
+  /**
+   * Waits until the replica's own folder has every entry that has been synced, so that it can be
+   * copied. Returns false if the disk has failed.
+   */
+  boolean completeFiles();
+
   /** Lets the space of all entries so far be freed by themselves. Any thread may call this. */
   void endFileSoon();
 
   /** Whether a write or a sync has taken seconds, and has not ended. Any thread may ask. */
   boolean isStuck();
 
-  /** Waits for a write that is under way, so that the next start has the files to itself. */
+  /** Completes the replica's own files if it can, and leaves them to the next start. */
   @Override
   void close();
 }

@@ -8,22 +8,21 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A running replica's log. It decides when a file ends, and when one is reused or shrunk.
+ * A running replica's own files, and its {@link Tag}.
  *
  * <p>One thread at a time makes the changes, and waits for the disk. Any may read. A change that
- * fails blows the latch, and none is made after that.
+ * fails blows the latch, and none is made after that. Before the log loses entries, and before it
+ * closes, these files must have been given all that the node's log has.
  */
 final class LogFiles implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LogFiles.class);
-
-  /** How often {@link #tidy} is to be called. */
-  static final long TIDY_EVERY_NANOS = Duration.ofSeconds(30).toNanos();
 
   /** Freeing several files at once would hold up the syncs of every group. */
   private static final long BEFORE_DROPPING_NANOS = Duration.ofMillis(50).toNanos();
@@ -32,38 +31,29 @@ final class LogFiles implements AutoCloseable {
   private static final int MOST_DOUBLINGS = 20;
   private static final long MOST_GROWN_BYTES = 1 << 20;
 
-  /** A file ends at this size even if it is mostly padding. */
-  private static final int MOST_USED_BYTES = 16 << 20;
-
-  /** The newest file is packed only while that holds up the next write for a few milliseconds. */
-  private static final int MOST_PACKED_BYTES = 2 << 20;
-
   private final LogSettings settings;
   private final FailureLatch latch;
   private final Executor background;
-  private final GroupCommit syncs;
-  private final SpareFiles spares;
   private final Segments segments;
   private final PrecedingTerms precedingTerms;
   private final Stopwatch writing = new Stopwatch();
-  private final boolean isDirect;
+  private final AtomicBoolean endsNewest = new AtomicBoolean();
+  private volatile long fullBytes;
+
+  /** Null while the node's log may not be used. */
+  private volatile Tag tag;
+
+  /** Null unless the opening could not make the files safe. */
   private IOException notSaved;
+
+  /** The entries that the opening could not add to the files. */
+  private List<Entry> unwritten = List.of();
+
+  private boolean hasFailed;
   private boolean isClosed;
 
-  /** Null until the next append. */
-  private Appender appender;
-
-  /** When what the newest file held before its reuse must go, or null if it holds no such thing. */
-  private Long formerContentsEndNanos;
-
-  /** Until when dropped files are likely to be needed. */
-  private volatile long busyUntilNanos;
-
-  private volatile boolean endsNewest;
-  private volatile long syncedIndex;
-
   /**
-   * Shows every entry to the caller, oldest first.
+   * Completes the files from the node's log, and shows every entry to the caller, oldest first.
    *
    * @param committedIndex a bad record up to this one is damage, and not a torn tail
    * @throws DiskException if the files are damaged, or cannot be read
@@ -73,53 +63,85 @@ final class LogFiles implements AutoCloseable {
       long committedIndex,
       FailureLatch latch,
       Executor background,
-      GroupCommit syncs,
       Consumer<Entry> each) {
     this.settings = settings;
     this.latch = latch;
     this.background = background;
-    this.syncs = syncs;
-    this.spares = new SpareFiles(settings.replicaFolder().resolve("spare"));
-    this.segments = new Segments(settings.replicaFolder().resolve("log"), spares);
+    this.segments = new Segments(settings.replicaFolder().resolve("log"));
     this.precedingTerms = new PrecedingTerms(settings.replicaFolder().resolve("meta"));
-    this.busyUntilNanos = now();
     var rises = new PrecedingTerms.Rises(0);
     try {
-      segments.load(committedIndex, each.andThen(rises::add));
+      load(committedIndex, each.andThen(rises::add));
     } catch (IOException | RuntimeException e) {
       closeQuietly(segments::close);
       throw e instanceof IOException io ? DiskException.of(io) : (RuntimeException) e;
     }
-    this.isDirect = settings.canBeDirect().test(segments.newest().path);
-    this.syncedIndex = segments.nextIndex() - 1;
+    noteCountOfFiles();
     try {
-      saveAgain();
-      // A crash may have come before a note, and earlier releases made few or none.
-      precedingTerms.note(rises);
-      for (Segment older : segments.older()) {
-        segments.shrink(older);
+      if (notSaved == null) {
+        // The next file is begun only once every sync has succeeded, so the older ones have none.
+        UnsyncedPages.writeAgain(segments.newest().path);
+        segments.newest().truncateFrom(nextIndex());
+        // A crash may have come before a note, and earlier releases made few or none.
+        precedingTerms.note(rises);
+        takeTagIfAllowed();
       }
     } catch (IOException e) {
       notSaved = e;
     }
   }
 
-  /**
-   * Only the newest file can have {@link UnsyncedPages}, since the next is begun only once every
-   * sync has succeeded. A direct write leaves none.
-   */
-  private void saveAgain() throws IOException {
-    Segment newest = segments.newest();
-    if (!isDirect || newest.generation() == Generation.OLD_FORM) {
-      UnsyncedPages.writeAgain(newest.path);
-      newest.cutTo(newest.usedBytes());
+  private void load(long committedIndex, Consumer<Entry> each) throws IOException {
+    var redo = new Redo(settings.replicaFolder());
+    try {
+      redo.apply(committedIndex);
+    } catch (IOException e) {
+      notSaved = e;
+      loadWithoutWriting(redo, committedIndex, each);
+      return;
     }
+    segments.load(committedIndex, each);
+    segments.syncWhatWasLoaded();
+  }
+
+  /**
+   * On a full disk a replica can still tell its peers what it has, provided that this is all that
+   * it has acknowledged. Whether anything is damaged is judged once there is room.
+   */
+  private void loadWithoutWriting(Redo redo, long committedIndex, Consumer<Entry> each)
+      throws IOException {
+    try {
+      segments.load(0, each);
+    } catch (DiskException _) {
+      throw notSaved;
+    }
+    unwritten = redo.entriesFrom(nextIndex());
+    if (nextIndex() + unwritten.size() <= Math.max(redo.lastIndex(), committedIndex)) {
+      throw notSaved;
+    }
+    unwritten.forEach(each);
   }
 
   /** Throws if what was found at the opening could not be made safe on disk. */
   void requireSaved() {
     if (notSaved != null) {
       throw DiskException.of(notSaved);
+    }
+  }
+
+  /** Null while the node's log may not be used. */
+  Tag tag() {
+    return tag;
+  }
+
+  /** Without a tag every sync goes to these files, so a failure here only costs time. */
+  synchronized void takeTagIfAllowed() {
+    if (tag == null && canChange() && !settings.keepsOldForm().getAsBoolean()) {
+      try {
+        tag = Tag.issueIn(settings.replicaFolder());
+      } catch (IOException e) {
+        LOG.debug("Could not make a tag in {}", settings.replicaFolder(), e);
+      }
     }
   }
 
@@ -131,7 +153,11 @@ final class LogFiles implements AutoCloseable {
     return segments.nextIndex();
   }
 
-  /** 0 if there is no such entry. */
+  Segment newest() {
+    return segments.newest();
+  }
+
+  /** 0 if the files have no such entry. */
   int recordBytesAt(long index) {
     Segment holder = segments.holderOf(index);
     return holder == null ? 0 : holder.recordBytesAt(index);
@@ -139,169 +165,131 @@ final class LogFiles implements AutoCloseable {
 
   /** Null if there is no such entry. */
   Entry read(long index) throws IOException {
-    Segment holder = segments.holderOf(index);
-    if (holder == null || index >= holder.nextIndex()) {
-      return null;
+    long number = unwritten.isEmpty() ? -1 : index - unwritten.getFirst().index();
+    if (number >= 0 && number < unwritten.size()) {
+      return unwritten.get((int) number);
     }
-    // A write that overlaps with others may not have reached the file yet.
-    return index <= syncedIndex || syncs.awaitAll() ? holder.read(index) : null;
+    Segment holder = segments.holderOf(index);
+    return holder == null ? null : holder.read(index);
   }
 
-  /**
-   * The entries are on disk once all that the group commit has begun has ended.
-   *
-   * @param precedingTerm of the entry before them, or 0 if that is not known
-   */
-  void append(long precedingTerm, List<Entry> entries) {
-    change(
-        () -> {
-          long index = entries.getFirst().index();
-          if (index != nextIndex()) {
-            throw new IOException("entry %d came in place of %d".formatted(index, nextIndex()));
-          }
-          boolean inOldForm = settings.keepsOldForm().getAsBoolean();
-          boolean beginsFile = shouldEndNewest(inOldForm) && syncs.awaitAll();
-          if (beginsFile) {
-            beginFile(inOldForm);
-          }
-          if (appender == null) {
-            appender = new Appender(segments.newest(), inOldForm, isDirect);
-          }
-          appender.append(entries, syncs);
-          long lastIndex = entries.getLast().index();
-          syncs.afterAll(() -> syncedIndex = latch.isBlown() ? syncedIndex : lastIndex);
-          var rises = new PrecedingTerms.Rises(precedingTerm);
-          entries.forEach(rises::add);
-          precedingTerms.note(rises);
-          if (beginsFile) {
-            precedingTerms.forgetBefore(firstIndex());
-          }
-        });
+  /** Decides whether the next append begins a file, if the newest has this size by then. */
+  boolean endsFileAt(int sizeBytes) {
+    return sizeBytes > 0
+        && ((endsNewest.get() && endsNewest.getAndSet(false)) || sizeBytes >= fullBytes);
   }
 
-  private boolean shouldEndNewest(boolean inOldForm) {
-    Segment newest = segments.newest();
-    boolean isOutdated = !inOldForm && newest.generation() == Generation.OLD_FORM;
-    return newest.recordBytes() > 0 && (isNewestFull() || isOutdated || endsNewest);
+  /** The next entry begins a new file. Any thread may call this. */
+  void endFileSoon() {
+    endsNewest.set(true);
   }
 
   /**
    * Every file is held open, and a log that is kept for a follower can be far longer than usual. So
    * small files grow as they become many.
    */
-  private boolean isNewestFull() {
-    long fullBytes = settings.segmentBytes();
-    if (fullBytes < MOST_GROWN_BYTES) {
-      int doublings = Math.min(segments.count() / FILES_PER_DOUBLING, MOST_DOUBLINGS);
-      fullBytes = Math.min(fullBytes << doublings, MOST_GROWN_BYTES);
-    }
-    Segment newest = segments.newest();
-    return newest.recordBytes() >= fullBytes || newest.usedBytes() >= MOST_USED_BYTES;
+  private void noteCountOfFiles() {
+    long usualBytes = settings.segmentBytes();
+    int doublings = Math.min(segments.count() / FILES_PER_DOUBLING, MOST_DOUBLINGS);
+    fullBytes =
+        usualBytes >= MOST_GROWN_BYTES
+            ? usualBytes
+            : Math.min(usualBytes << doublings, MOST_GROWN_BYTES);
   }
 
-  private void beginFile(boolean inOldForm) throws IOException {
-    if (!inOldForm && !endsNewest && isNewestFull()) {
-      busyUntilNanos = now() + SpareFiles.KEEP_NANOS;
-    }
-    endsNewest = false;
-    closeAppender();
-    Segment ended = segments.newest();
-    boolean isReused = segments.begin(nextIndex());
-    formerContentsEndNanos = isReused ? now() + SpareFiles.KEEP_NANOS : null;
-    inBackground(() -> segments.shrinkIfOlder(ended));
+  /**
+   * Adds entries that the node's log does not have.
+   *
+   * @param precedingTerm of the entry before them, or 0 if that is not known
+   */
+  synchronized void append(long precedingTerm, List<Entry> entries) {
+    change(
+        () -> {
+          write(entries, endsFileAt(newest().endOffset()));
+          var rises = new PrecedingTerms.Rises(precedingTerm);
+          entries.forEach(rises::add);
+          precedingTerms.note(rises);
+        });
   }
 
-  /** The next entry begins a new file, and dropped ones are freed. Any thread may call this. */
-  void endFileSoon() {
-    endsNewest = true;
-    busyUntilNanos = now();
+  /** Adds entries at the place that the node's log names. Returns whether they are on disk. */
+  boolean catchUp(List<Entry> entries, boolean beginsFile) {
+    return change(() -> write(entries, beginsFile));
+  }
+
+  private void write(List<Entry> entries, boolean beginsFile) throws IOException {
+    long index = entries.getFirst().index();
+    if (index != nextIndex()) {
+      throw new IOException("entry %d came in place of %d".formatted(index, nextIndex()));
+    }
+    if (beginsFile) {
+      segments.begin(index);
+      noteCountOfFiles();
+      precedingTerms.forgetBefore(firstIndex());
+      dropUnneededSoon();
+    }
+    newest().append(entries);
   }
 
   void truncateFrom(long index) {
-    rearrange(
-        () -> {
-          segments.truncateFrom(index);
-          syncedIndex = nextIndex() - 1;
-        });
+    loseEntries(() -> segments.truncateFrom(index));
   }
 
   void restartAt(long index) {
-    rearrange(
-        () -> {
-          segments.restartAt(index);
-          syncedIndex = index - 1;
-        });
+    loseEntries(() -> segments.restartAt(index));
   }
 
-  /** Only whole files go, and not at once, so older entries may be back after a restart. */
-  void dropBefore(long index) {
-    if (index > nextIndex()) {
-      restartAt(index);
-    } else {
-      segments.needOnlyFrom(index);
-      inBackground(this::dropUnneeded);
-    }
-  }
-
-  private void dropUnneeded() throws IOException {
-    try (GradualDeleter deleter = new GradualDeleter()) {
-      long leastSpareBytes =
-          now() - busyUntilNanos < 0 ? settings.segmentBytes() / 2 : Long.MAX_VALUE;
-      do {
-        LockSupport.parkNanos(BEFORE_DROPPING_NANOS);
-      } while (segments.dropOldest(leastSpareBytes, now(), deleter));
-      deleter.shred();
-    }
-  }
-
-  /** Bounds for how long dropped entries can be read from the disk, and a quiet log's padding. */
-  synchronized void tidy() {
-    if (isClosed) {
-      return;
-    }
-    inBackground(() -> spares.deleteExpired(now()));
+  private void loseEntries(Change change) {
     change(
         () -> {
-          Segment newest = segments.newest();
-          boolean isWasteful = Segments.isWorthPacking(newest);
-          if (isWasteful && newest.recordBytes() > MOST_PACKED_BYTES) {
-            endsNewest = true;
-          }
-          if (formerContentsEndNanos != null && now() - formerContentsEndNanos >= 0) {
-            formerContentsEndNanos = null;
-            betweenWrites(() -> newest.cutTo(newest.usedBytes()));
-          }
-          if (isWasteful && !endsNewest) {
-            betweenWrites(() -> segments.shrink(newest));
-          }
+          tag = tag == null ? null : tag.replace();
+          change.make();
+          noteCountOfFiles();
         });
+  }
+
+  /**
+   * Only whole files go, and not at once, so older entries may be back after a restart. Any thread
+   * may call this, and it does not wait.
+   */
+  void dropBefore(long index) {
+    segments.needOnlyFrom(index);
+    dropUnneededSoon();
+  }
+
+  private void dropUnneededSoon() {
+    if (segments.hasUnneededFile()) {
+      background.execute(this::dropUnneeded);
+    }
+  }
+
+  private void dropUnneeded() {
+    try (GradualDeleter deleter = new GradualDeleter()) {
+      do {
+        LockSupport.parkNanos(BEFORE_DROPPING_NANOS);
+      } while (segments.dropOldest(deleter));
+      deleter.shred();
+    } catch (IOException e) {
+      latch.blow(DiskException.of(e));
+    }
   }
 
   /** Whether a write or a sync has taken seconds, and has not ended. Any thread may ask. */
   boolean isStuck() {
-    return writing.isStuck() || syncs.isStuck();
+    return writing.isStuck();
   }
 
   /**
-   * Waits for a write that is under way, so that the next start has the files to itself. Nothing
-   * will tidy them until then, so only their records stay.
+   * Waits for a write that is under way, so that the next start has the files to itself. After a
+   * failure the tag stays, and that start completes them.
    */
   @Override
   public synchronized void close() {
-    if (isClosed) {
-      return;
+    if (canChange() && tag != null) {
+      closeQuietly(tag::revoke);
     }
     isClosed = true;
-    syncs.awaitAll();
     closeQuietly(segments::close);
-    closeQuietly(
-        () -> {
-          if (appender != null) {
-            closeAppender();
-            segments.newest().trim();
-          }
-          spares.deleteAll();
-        });
   }
 
   private static void closeQuietly(Change closing) {
@@ -312,53 +300,35 @@ final class LogFiles implements AutoCloseable {
     }
   }
 
-  private void closeAppender() throws IOException {
-    try (Appender _ = appender) {
-      appender = null;
-    }
-  }
-
   private interface Change {
     void make() throws IOException;
   }
 
-  private void rearrange(Change change) {
-    change(() -> betweenWrites(change));
+  private boolean canChange() {
+    return !hasFailed && !isClosed && notSaved == null;
   }
 
-  /** A write that fails cuts its file back, so none may be under way when files change. */
-  private void betweenWrites(Change change) throws IOException {
-    if (syncs.awaitAll()) {
-      closeAppender();
-      change.make();
-    }
-  }
-
-  private synchronized void change(Change change) {
+  /**
+   * A latch that has blown for another reason does not stop it, since the files must then be given
+   * the entries that only the node's log has.
+   */
+  private synchronized boolean change(Change change) {
     writing.start();
     try {
-      if (!latch.isBlown() && !isClosed) {
+      requireSaved();
+      if (canChange()) {
+        // It stays set if the change throws anything at all.
+        hasFailed = true;
         change.make();
+        hasFailed = false;
       }
     } catch (IOException e) {
       latch.blow(DiskException.of(e));
+    } catch (RuntimeException | Error e) {
+      latch.blow(e);
     } finally {
       writing.stop();
     }
-  }
-
-  private void inBackground(Change change) {
-    background.execute(
-        () -> {
-          try {
-            change.make();
-          } catch (IOException e) {
-            latch.blow(DiskException.of(e));
-          }
-        });
-  }
-
-  private long now() {
-    return settings.nanoTime().getAsLong();
+    return canChange();
   }
 }

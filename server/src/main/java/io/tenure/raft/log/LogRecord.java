@@ -1,67 +1,60 @@
 package io.tenure.raft.log;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
-
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
+import io.tenure.raft.ReplicaId;
 import io.tenure.raft.core.Entry;
-import io.tenure.raft.log.legacy.JRaftRecords;
+import io.tenure.raft.core.Voters;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
- * An entry on disk: a marker (1 byte), its kind (1), the length of its data (4), its file's {@link
- * Generation} (8), its index (8), its term (8), its own data, and a CRC-32C of all that (4).
- * Numbers are little-endian.
- *
- * <p>No record of an earlier release begins with the marker. Those are read too, and have the
- * generation {@link Generation#OLD_FORM}.
+ * An entry on disk: the body's length (4 bytes, big-endian), its CRC-32C (4), and the body. That is
+ * a fixed prefix and a protobuf message, which ends with the entry's own data. Every release has
+ * written this form, and the body's layout is that of JRaft's second format.
  *
  * @param sizeBytes of the whole record
  */
-record LogRecord(Entry entry, long generation, int sizeBytes) {
-  static final int HEADER_BYTES = 30;
-  static final int OVERHEAD_BYTES = HEADER_BYTES + Integer.BYTES;
+public record LogRecord(Entry entry, int sizeBytes) {
+  static final int HEADER_BYTES = 2 * Integer.BYTES;
+  static final byte[] PREFIX = {(byte) 0xBB, (byte) 0xD2, 1, 0, 0, 0};
 
-  private static final byte MARKER = (byte) 0xA5;
-  private static final int KIND_OFFSET = 1;
-  private static final int LENGTH_OFFSET = 2;
-  private static final int GENERATION_OFFSET = 6;
-  static final int INDEX_OFFSET = 14;
-  private static final int TERM_OFFSET = 22;
+  /** So many bytes show whether a record may begin there. */
+  static final int LEAST_BYTES = HEADER_BYTES + PREFIX.length;
 
-  private static final List<Entry.Kind> KINDS = List.of(Entry.Kind.values());
+  static final int TYPE_FIELD = 1;
+  static final int TERM_FIELD = 2;
+  static final int INDEX_FIELD = 3;
+  static final int VOTERS_FIELD = 4;
+  static final int OLD_VOTERS_FIELD = 5;
+  static final int DATA_FIELD = 6;
 
-  static int sizeOf(Entry entry) {
-    return OVERHEAD_BYTES + entry.data().size();
-  }
+  static final int COMMAND_TYPE = 2;
+  static final int VOTERS_TYPE = 3;
 
-  /** The buffer must be little-endian. */
-  static void putHeader(ByteBuffer to, Entry entry, long generation) {
-    to.put(MARKER).put((byte) KINDS.indexOf(entry.kind())).putInt(entry.data().size());
-    to.putLong(generation).putLong(entry.index()).putLong(entry.term());
-  }
-
-  static byte[] encode(Entry entry, long generation) {
-    if (generation == Generation.OLD_FORM) {
-      return JRaftRecords.encode(entry);
-    }
-    ByteBuffer record = ByteBuffer.allocate(sizeOf(entry)).order(LITTLE_ENDIAN);
-    putHeader(record, entry, generation);
-    entry.data().copyTo(record);
-    return record.putInt(checksumOf(record.array())).array();
+  public static byte[] encode(Entry entry) {
+    var encoder = new RecordEncoder();
+    ByteBuffer record = ByteBuffer.allocate(encoder.prepare(entry));
+    encoder.putRest(record);
+    return record.array();
   }
 
   /** The length that a record at this offset claims to have, or 0 if none can begin there. */
   static long claimedBytes(byte[] bytes, int at) {
-    if (at + HEADER_BYTES > bytes.length || bytes[at] != MARKER) {
-      return JRaftRecords.claimedBytes(bytes, at);
+    int body = at + HEADER_BYTES;
+    int fields = body + PREFIX.length;
+    if (fields > bytes.length || !Arrays.equals(bytes, body, fields, PREFIX, 0, PREFIX.length)) {
+      return 0;
     }
-    int dataBytes = ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN).getInt(at + LENGTH_OFFSET);
-    return dataBytes < 0 ? 0 : (long) OVERHEAD_BYTES + dataBytes;
+    int bodyBytes = ByteBuffer.wrap(bytes).getInt(at);
+    return bodyBytes < PREFIX.length ? 0 : (long) HEADER_BYTES + bodyBytes;
   }
 
   /**
@@ -70,8 +63,8 @@ record LogRecord(Entry entry, long generation, int sizeBytes) {
    * @param in must support marks
    */
   static LogRecord next(InputStream in, long bytesLeft) throws IOException {
-    in.mark(HEADER_BYTES);
-    long claimedBytes = claimedBytes(in.readNBytes(HEADER_BYTES), 0);
+    in.mark(LEAST_BYTES);
+    long claimedBytes = claimedBytes(in.readNBytes(LEAST_BYTES), 0);
     in.reset();
     if (claimedBytes == 0 || claimedBytes > bytesLeft) {
       return null;
@@ -91,29 +84,49 @@ record LogRecord(Entry entry, long generation, int sizeBytes) {
 
   /** Null unless the array is one sound record. The entry's data are not copied out of it. */
   static LogRecord decode(byte[] record) {
-    if (record.length < OVERHEAD_BYTES || record[0] != MARKER) {
-      Entry entry = JRaftRecords.decode(record);
-      return entry == null ? null : new LogRecord(entry, Generation.OLD_FORM, record.length);
-    }
-    ByteBuffer fields = ByteBuffer.wrap(record).order(LITTLE_ENDIAN);
-    int kind = Byte.toUnsignedInt(record[KIND_OFFSET]);
-    if (claimedBytes(record, 0) != record.length
-        || kind >= KINDS.size()
-        || fields.getInt(record.length - Integer.BYTES) != checksumOf(record)) {
+    if (record.length == 0
+        || claimedBytes(record, 0) != record.length
+        || ByteBuffer.wrap(record).getInt(Integer.BYTES) != checksumOf(record)) {
       return null;
     }
-    var entry =
-        new Entry(
-            fields.getLong(INDEX_OFFSET),
-            fields.getLong(TERM_OFFSET),
-            KINDS.get(kind),
-            UnsafeByteOperations.unsafeWrap(record, HEADER_BYTES, record.length - OVERHEAD_BYTES));
-    return new LogRecord(entry, fields.getLong(GENERATION_OFFSET), record.length);
+    try {
+      ByteString fields = UnsafeByteOperations.unsafeWrap(record).substring(LEAST_BYTES);
+      return new LogRecord(parse(fields), record.length);
+    } catch (IOException | IllegalArgumentException _) {
+      return null;
+    }
+  }
+
+  private static Entry parse(ByteString fields) throws IOException {
+    CodedInputStream in = fields.newCodedInput();
+    in.enableAliasing(true);
+    int type = 0;
+    long term = 0;
+    long index = 0;
+    List<ReplicaId> voters = new ArrayList<>();
+    List<ReplicaId> oldVoters = new ArrayList<>();
+    ByteString data = ByteString.EMPTY;
+    for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+      switch (WireFormat.getTagFieldNumber(tag)) {
+        case TYPE_FIELD -> type = in.readEnum();
+        case TERM_FIELD -> term = in.readInt64();
+        case INDEX_FIELD -> index = in.readInt64();
+        case VOTERS_FIELD -> voters.add(ReplicaId.parseStored(in.readString()));
+        case OLD_VOTERS_FIELD -> oldVoters.add(ReplicaId.parseStored(in.readString()));
+        case DATA_FIELD -> data = in.readBytes();
+        default -> in.skipField(tag);
+      }
+    }
+    if (type != VOTERS_TYPE) {
+      return new Entry(index, term, Entry.Kind.COMMAND, data);
+    }
+    // Parsing them again refuses a list that no entry can name, such as an empty one.
+    return Entry.naming(Voters.parse(new Voters(voters, oldVoters).toBytes()), index, term);
   }
 
   private static int checksumOf(byte[] record) {
     var crc = new CRC32C();
-    crc.update(record, 0, record.length - Integer.BYTES);
+    crc.update(record, HEADER_BYTES, record.length - HEADER_BYTES);
     return (int) crc.getValue();
   }
 }

@@ -3,28 +3,24 @@ package io.tenure.raft.log;
 import io.tenure.raft.FailureLatch;
 import io.tenure.raft.core.Entry;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 
 /**
- * Queues the changes to a replica's {@link LogFiles}, and makes them on a thread of its own once a
- * sync is due. All the entries that have gathered by then share one write.
+ * Queues the changes to one replica's log until a sync is due.
+ *
+ * <p>Plain appends then share a write of the {@link NodeLog} with those of all other replicas, and
+ * reach the replica's own files later, from its {@link Backlog}. Anything else goes to those files
+ * at once, on a thread of its own, so that only this replica waits: the loss of entries, a new
+ * term, and so many bytes that a sync of their own is cheaper than writing them twice.
  */
-public final class QueuedLog implements EntryLog {
-  private static final Duration SLOW_SYNC = Duration.ofMillis(2);
-
-  /** A file can end only between two writes, so a long queue is split. */
-  private static final int FULL_WRITE_BYTES = 4 << 20;
+final class QueuedLog implements EntryLog {
+  /** A file can end only between two appends, so a long queue is split. */
+  private static final int FULL_APPEND_BYTES = 4 << 20;
 
   /** So much is worth a sync of its own, and may have more behind it. */
-  private static final int URGENT_BYTES = 512 << 10;
+  private static final int URGENT_BYTES = 256 << 10;
 
   /** Consecutive entries for one write. */
   private final class Append implements Runnable {
@@ -32,8 +28,17 @@ public final class QueuedLog implements EntryLog {
     final List<Entry> entries = new ArrayList<>();
     long sizeBytes;
 
+    /** Whether all are commands of the term before them. */
+    boolean isPlain = true;
+
     Append(long precedingTerm) {
       this.precedingTerm = precedingTerm;
+    }
+
+    void add(Entry entry) {
+      entries.add(entry);
+      sizeBytes += NodeRecord.MOST_OVERHEAD_BYTES + (long) entry.data().size();
+      isPlain &= entry.term() == precedingTerm && !entry.namesVoters();
     }
 
     @Override
@@ -42,60 +47,28 @@ public final class QueuedLog implements EntryLog {
     }
   }
 
+  private final NodeLog node;
   private final LogFiles files;
-  private final GroupCommit syncs;
+  private final Backlog backlog;
   private final FailureLatch latch;
+  private final Executor background;
   private final long firstIndexAtOpen;
-  private final Thread writer;
-  private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+  private volatile boolean isClosed;
 
   // The rest is guarded by this object's lock, which is never held while a disk is waited for.
   private List<Runnable> changes = new ArrayList<>();
   private List<Runnable> actions = new ArrayList<>();
-  private long queuedBytes;
-  private boolean isAsked;
-  private long dueNanos;
 
-  /** How long the last sync that was asked for could wait. */
-  private long patienceNanos;
+  /** Its own files are being changed, and later changes wait for that. */
+  private boolean isAway;
 
-  private boolean isAsleep;
-  private long wakesNanos;
-  private boolean isClosed;
-
-  QueuedLog(
-      LogSettings settings,
-      long committedIndex,
-      FailureLatch latch,
-      Executor background,
-      Duration slowSync,
-      Consumer<Entry> each) {
+  QueuedLog(NodeLog node, LogFiles files, FailureLatch latch, Executor background) {
+    this.node = node;
+    this.files = files;
+    this.backlog = new Backlog(files, background);
     this.latch = latch;
-    this.syncs = new GroupCommit(latch, background, slowSync);
-    this.files = new LogFiles(settings, committedIndex, latch, background, syncs, each);
+    this.background = background;
     this.firstIndexAtOpen = files.firstIndex();
-    String name = "raft-log-" + settings.replicaFolder().getFileName();
-    this.writer = Thread.ofPlatform().name(name).daemon().unstarted(this::keepWriting);
-    writer.start();
-  }
-
-  /**
-   * Shows every entry to the caller, oldest first. See {@link LogSettings} for the first arguments.
-   *
-   * @param committedIndex a bad record up to this one is damage, and not a torn tail. So it must
-   *     not be beyond what the log has synced.
-   * @throws io.tenure.kv.DiskException if the files are damaged, or cannot be read
-   */
-  public static EntryLog open(
-      Path replicaFolder,
-      long segmentBytes,
-      long committedIndex,
-      BooleanSupplier keepsOldForm,
-      FailureLatch latch,
-      Executor background,
-      Consumer<Entry> each) {
-    var settings = new LogSettings(replicaFolder, segmentBytes, keepsOldForm);
-    return new QueuedLog(settings, committedIndex, latch, background, SLOW_SYNC, each);
   }
 
   @Override
@@ -112,23 +85,22 @@ public final class QueuedLog implements EntryLog {
   public synchronized void append(long precedingTerm, List<Entry> entries) {
     long term = precedingTerm;
     for (Entry entry : entries) {
-      Append append = appendAfter(term);
-      append.entries.add(entry);
-      append.sizeBytes += LogRecord.sizeOf(entry);
-      queuedBytes += LogRecord.sizeOf(entry);
+      appendAfter(term).add(entry);
       term = entry.term();
     }
   }
 
   private Append appendAfter(long precedingTerm) {
-    if (!changes.isEmpty()
-        && changes.getLast() instanceof Append last
-        && last.sizeBytes < FULL_WRITE_BYTES) {
+    if (lastChange() instanceof Append last && last.sizeBytes < FULL_APPEND_BYTES) {
       return last;
     }
     var append = new Append(precedingTerm);
     changes.add(append);
     return append;
+  }
+
+  private Runnable lastChange() {
+    return changes.isEmpty() ? null : changes.getLast();
   }
 
   @Override
@@ -141,99 +113,113 @@ public final class QueuedLog implements EntryLog {
     changes.add(() -> files.restartAt(index));
   }
 
-  /** It asks for a pass of its own, since a quiet group may not sync again. */
   @Override
-  public synchronized void dropBefore(long index) {
-    changes.add(() -> files.dropBefore(index));
-    askWithin(patienceNanos);
+  public void dropBefore(long index) {
+    files.dropBefore(index);
   }
 
   @Override
-  public synchronized void sync(long withinNanos, Runnable onSynced) {
-    actions.add(onSynced);
-    patienceNanos = Math.min(withinNanos, LogFiles.TIDY_EVERY_NANOS);
-    askWithin(queuedBytes >= URGENT_BYTES ? 0 : patienceNanos);
-  }
-
-  private void askWithin(long nanos) {
-    long byNanos = System.nanoTime() + nanos;
-    if (!isAsked || byNanos - dueNanos < 0) {
-      isAsked = true;
-      dueNanos = byNanos;
-    }
-    if (isAsleep && dueNanos - wakesNanos < 0) {
-      isAsleep = false;
-      LockSupport.unpark(writer);
-    }
-  }
-
-  private void keepWriting() {
-    try {
-      long tidyNanos = System.nanoTime() + LogFiles.TIDY_EVERY_NANOS;
-      for (boolean hasWritten = false; awaitWork(hasWritten, tidyNanos); ) {
-        hasWritten = writeIfDue();
-        if (System.nanoTime() - tidyNanos >= 0) {
-          files.tidy();
-          tidyNanos = System.nanoTime() + LogFiles.TIDY_EVERY_NANOS;
-        }
-      }
-    } catch (RuntimeException | Error e) {
-      latch.blow(e);
-    } finally {
-      stopped.complete(null);
-    }
-  }
-
-  /**
-   * After a write that could wait, the thread sleeps as long again unasked. A stream of such syncs
-   * then costs one wake-up each, and not a second to set the timer.
-   *
-   * @return false once the log is closed
-   */
-  private boolean awaitWork(boolean hasWritten, long tidyNanos) {
-    long sleepNanos;
+  public void sync(long withinNanos, Runnable onSynced) {
+    boolean isLong;
     synchronized (this) {
-      long now = System.nanoTime();
-      if (isAsked) {
-        wakesNanos = dueNanos;
-      } else {
-        wakesNanos = hasWritten && patienceNanos > 0 ? now + patienceNanos : tidyNanos;
+      actions.add(onSynced);
+      if (isAway) {
+        return;
       }
-      sleepNanos = isClosed ? 0 : wakesNanos - now;
-      isAsleep = sleepNanos > 0;
+      isLong =
+          changes.size() > 1
+              || (lastChange() instanceof Append last && last.sizeBytes >= URGENT_BYTES);
     }
-    if (sleepNanos > 0) {
-      LockSupport.parkNanos(sleepNanos);
-    }
-    synchronized (this) {
-      isAsleep = false;
-      return !isClosed;
-    }
+    node.ask(this, isLong ? 0 : withinNanos);
   }
 
-  private boolean writeIfDue() {
+  /** For the node log's thread, and at most once for a write: sets all that is queued on its way. */
+  void join(NodeWrite write) {
     List<Runnable> dueChanges;
     List<Runnable> dueActions;
+    Append shared;
     synchronized (this) {
-      long now = System.nanoTime();
-      if (!isAsked || (now - dueNanos < 0 && now - wakesNanos < 0)) {
-        return false;
+      if (isAway || actions.isEmpty() || !isRunning()) {
+        return;
       }
-      isAsked = false;
-      queuedBytes = 0;
       dueChanges = changes;
       dueActions = actions;
       changes = new ArrayList<>();
       actions = new ArrayList<>();
+      shared = dueChanges.size() == 1 ? asShared(dueChanges.getFirst()) : null;
+      isAway = shared == null && !dueChanges.isEmpty();
     }
-    dueChanges.forEach(Runnable::run);
-    syncs.afterAll(
-        () -> {
-          if (!latch.isBlown()) {
-            dueActions.forEach(Runnable::run);
-          }
-        });
-    return true;
+    if (shared != null) {
+      write.add(this, dueActions);
+      backlog.add(shared.entries, write.encoder, write.buffer);
+    } else if (dueChanges.isEmpty()) {
+      // An earlier write has taken its changes.
+      node.afterWritesSoFar(() -> runUnlessFailed(dueActions));
+    } else {
+      // The actions of its earlier syncs come first.
+      Runnable leaving = () -> background.execute(() -> changeFiles(dueChanges, dueActions));
+      node.afterWritesSoFar(() -> runUnlessFailed(List.of(leaving)));
+    }
+  }
+
+  /** Null unless the node's log may take this change. */
+  private Append asShared(Runnable change) {
+    return change instanceof Append append
+            && append.isPlain
+            && append.sizeBytes <= NodeWrite.MOST_BYTES_OF_ONE_LOG
+            && backlog.hasRoomFor(append.sizeBytes)
+        ? append
+        : null;
+  }
+
+  private void changeFiles(List<Runnable> dueChanges, List<Runnable> dueActions) {
+    synchronized (files) {
+      if (!isRunning() || !backlog.save()) {
+        return;
+      }
+      dueChanges.forEach(Runnable::run);
+      runUnlessFailed(dueActions);
+      if (!isRunning()) {
+        return;
+      }
+      files.takeTagIfAllowed();
+      backlog.followFiles();
+    }
+    synchronized (this) {
+      isAway = false;
+      if (actions.isEmpty()) {
+        return;
+      }
+    }
+    node.ask(this, 0);
+  }
+
+  void runUnlessFailed(List<Runnable> dueActions) {
+    try {
+      if (isRunning()) {
+        dueActions.forEach(Runnable::run);
+      }
+    } catch (RuntimeException | Error e) {
+      fail(e);
+    }
+  }
+
+  void fail(Throwable cause) {
+    latch.blow(cause);
+  }
+
+  private boolean isRunning() {
+    return !isClosed && !latch.isBlown();
+  }
+
+  /** Waits for the disk. Returns null if its own files have all that the node's log has of it. */
+  Tag tagUnlessSaved() {
+    return backlog.save() ? null : files.tag();
+  }
+
+  @Override
+  public boolean completeFiles() {
+    return backlog.save();
   }
 
   @Override
@@ -242,10 +228,11 @@ public final class QueuedLog implements EntryLog {
     long bytes = 0;
     for (long index = firstIndex; index <= lastIndex; index++) {
       if (!entries.isEmpty()
-          && bytes + files.recordBytesAt(index) - LogRecord.OVERHEAD_BYTES > mostBytes) {
+          && bytes + files.recordBytesAt(index) - NodeRecord.MOST_OVERHEAD_BYTES > mostBytes) {
         break;
       }
-      Entry entry = files.read(index);
+      Entry waiting = backlog.find(index);
+      Entry entry = waiting == null ? files.read(index) : waiting;
       bytes += entry == null ? 0 : entry.data().size();
       if (entry == null || (bytes > mostBytes && !entries.isEmpty())) {
         break;
@@ -262,17 +249,19 @@ public final class QueuedLog implements EntryLog {
 
   @Override
   public boolean isStuck() {
-    return files.isStuck();
+    return files.isStuck() || node.isStuck();
   }
 
-  /** Changes that are still queued are lost, as in a crash. */
+  /**
+   * Changes that are still queued are lost, as in a crash. No sync ends from here on, so an entry
+   * that joins a write too late for the files is never acknowledged.
+   */
   @Override
   public void close() {
-    synchronized (this) {
-      isClosed = true;
+    isClosed = true;
+    synchronized (files) {
+      backlog.save();
+      files.close();
     }
-    LockSupport.unpark(writer);
-    stopped.join();
-    files.close();
   }
 }

@@ -14,15 +14,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
- * One file of a log, and where in it the {@link LogRecord}s of consecutive entries lie. One thread
- * at a time changes it. Any may read, and never waits for a write.
- *
- * <p>Each write begins at a new block, so that a loss of power cannot harm the records before it.
- * Zeros fill the gaps. Behind the last record there may be more zeros, or whatever the file held
- * before it was reused.
+ * One of a replica's own files, which has the {@link LogRecord}s of consecutive entries and nothing
+ * else. One thread at a time changes it. Any may read, and never waits for a write.
  */
 final class Segment implements Closeable {
   final Path path;
@@ -31,11 +29,10 @@ final class Segment implements Closeable {
   /** Not a channel, which would close if a thread that reads were interrupted. Null once closed. */
   private RandomAccessFile reader;
 
+  /** Where each record begins, and then where the last one ends. */
   private int[] offsets = new int[64];
-  private int[] lengths = new int[64];
+
   private int count;
-  private int recordBytes;
-  private long generation = Generation.UNKNOWN;
 
   /** It counts as empty until it is loaded. */
   Segment(Path path, long firstIndex) throws IOException {
@@ -47,6 +44,7 @@ final class Segment implements Closeable {
   /** Just those records of a file that a survey has found. */
   static Segment of(Stretch.Part part) throws IOException {
     var segment = new Segment(part.file(), part.start().index());
+    segment.offsets[0] = part.start().offset();
     try (var scan = new RecordScan(part.file(), part.start())) {
       segment.load(scan, _ -> {});
       return segment;
@@ -58,47 +56,56 @@ final class Segment implements Closeable {
 
   void load(RecordScan scan, Consumer<Entry> each) throws IOException {
     for (LogRecord record = scan.next(); record != null; record = scan.next()) {
-      add(record, scan.endOffset() - record.sizeBytes());
+      add(record.sizeBytes());
       each.accept(record.entry());
     }
   }
 
-  synchronized void add(LogRecord record, int offset) {
-    if (count == offsets.length) {
-      offsets = Arrays.copyOf(offsets, 2 * count);
-      lengths = Arrays.copyOf(lengths, 2 * count);
+  private synchronized void add(int recordBytes) {
+    if (count + 1 == offsets.length) {
+      offsets = Arrays.copyOf(offsets, 2 * offsets.length);
     }
-    offsets[count] = offset;
-    lengths[count++] = record.sizeBytes();
-    recordBytes += record.sizeBytes();
-    generation = record.generation();
+    offsets[count + 1] = Math.addExact(offsets[count], recordBytes);
+    count++;
+  }
+
+  /** Returns once the entries are on disk. */
+  void append(List<Entry> entries) throws IOException {
+    IntStream.Builder sizes = IntStream.builder();
+    try (FileChannel file = FileChannel.open(path, WRITE)) {
+      try {
+        RecordWriter.write(file, endOffset(), entries, sizes);
+        file.force(false);
+      } catch (IOException e) {
+        cutBack(file);
+        throw e;
+      }
+    }
+    sizes.build().forEach(this::add);
+  }
+
+  /** Otherwise the next start could read from memory what never reached the disk. */
+  private void cutBack(FileChannel file) {
+    try {
+      file.truncate(endOffset());
+    } catch (IOException _) {
+      // The next start saves the file again.
+    }
   }
 
   synchronized long nextIndex() {
     return firstIndex + count;
   }
 
-  synchronized long generation() {
-    return count == 0 ? Generation.UNKNOWN : generation;
-  }
-
-  synchronized int recordBytes() {
-    return recordBytes;
-  }
-
   /** Of the last record. */
   synchronized int endOffset() {
-    return count == 0 ? 0 : offsets[count - 1] + lengths[count - 1];
-  }
-
-  /** Where the next write begins. */
-  synchronized int usedBytes() {
-    return Generation.isPadded(generation()) ? BlockWriter.endOfBlock(endOffset()) : endOffset();
+    return offsets[count];
   }
 
   /** 0 if the entry is not here. */
   synchronized int recordBytesAt(long index) {
-    return index < firstIndex || index >= nextIndex() ? 0 : lengths[(int) (index - firstIndex)];
+    int number = (int) (index - firstIndex);
+    return index < firstIndex || index >= nextIndex() ? 0 : offsets[number + 1] - offsets[number];
   }
 
   /** Null if the entry is not here, or the file has been closed. */
@@ -106,74 +113,40 @@ final class Segment implements Closeable {
     if (index < firstIndex || index >= nextIndex() || reader == null) {
       return null;
     }
-    LogRecord record = LogRecord.decode(bytesOf((int) (index - firstIndex)));
-    if (record == null || record.entry().index() != index || record.generation() != generation) {
+    LogRecord record = LogRecord.decode(bytesOf(index));
+    if (record == null || record.entry().index() != index) {
       throw DiskException.damaged(
           "entry %d in %s does not match its checksum".formatted(index, path));
     }
     return record.entry();
   }
 
-  private synchronized byte[] bytesOf(int number) throws IOException {
-    byte[] record = new byte[lengths[number]];
-    reader.seek(offsets[number]);
+  private synchronized byte[] bytesOf(long index) throws IOException {
+    byte[] record = new byte[recordBytesAt(index)];
+    reader.seek(offsets[(int) (index - firstIndex)]);
     reader.readFully(record);
     return record;
   }
 
-  /**
-   * Forgets this entry and those after it, and leaves the file as it is. Returns whether one of
-   * them shares a block with an entry that stays.
-   */
-  synchronized boolean forgetFrom(long index) {
-    int before = count;
-    for (int kept = Math.clamp(index - firstIndex, 0, count); count > kept; ) {
-      recordBytes -= lengths[--count];
+  /** Drops this entry and all that follows it, and syncs the file. */
+  void truncateFrom(long index) throws IOException {
+    synchronized (this) {
+      count = Math.clamp(index - firstIndex, 0, count);
     }
-    return count < before && offsets[count] < usedBytes();
-  }
-
-  /** Shortens the file to at most this size, and syncs it. */
-  void cutTo(int sizeBytes) throws IOException {
     try (FileChannel file = FileChannel.open(path, WRITE)) {
-      file.truncate(sizeBytes);
+      file.truncate(endOffset());
       file.force(true);
     }
   }
 
-  /** Frees what follows its last block, and does not wait for the disk. */
-  void trim() throws IOException {
-    try (FileChannel file = FileChannel.open(path, WRITE)) {
-      file.truncate(usedBytes());
-    }
-  }
-
-  /** Makes a synced file of just its records, with no gaps between them. */
+  /** Makes a synced file of just its records. */
   void copyTo(Path copy) throws IOException {
     try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(copy), 1 << 16)) {
-      for (int number = 0; number < nextIndex() - firstIndex; number++) {
-        out.write(bytesOf(number));
-      }
-      if (Generation.isPadded(generation())) {
-        out.write(new byte[BlockWriter.endOfBlock(recordBytes()) - recordBytes()]);
+      for (long index = firstIndex; index < nextIndex(); index++) {
+        out.write(bytesOf(index));
       }
     }
     Folders.sync(copy);
-  }
-
-  /** Puts a file that {@link #copyTo} has made in the place of its own. */
-  void replaceWith(Path copy) throws IOException {
-    Folders.rename(copy, path);
-    var replacement = new RandomAccessFile(path.toFile(), "r");
-    RandomAccessFile replaced;
-    synchronized (this) {
-      replaced = reader;
-      reader = replacement;
-      for (int number = 0; number < count; number++) {
-        offsets[number] = number == 0 ? 0 : offsets[number - 1] + lengths[number - 1];
-      }
-    }
-    replaced.close();
   }
 
   @Override

@@ -7,7 +7,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
@@ -25,25 +24,22 @@ import org.slf4j.LoggerFactory;
  * next. So whenever the power fails, the entries on disk are consecutive, and only the newest file
  * can be torn. Anything else is damage.
  *
- * <p>One thread changes the new end, and only while no write is under way. Any other may read, or
- * work on the older files.
+ * <p>One thread at a time changes the new end. Any other may read, or drop the older files.
  */
 final class Segments implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Segments.class);
   private static final Pattern NAME = Pattern.compile("(0\\d{19})\\.log");
-  private static final int LEAST_WASTED_BYTES = 1 << 20;
 
   private final Path folder;
-  private final SpareFiles spares;
   private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
+  private boolean endsBadly;
   private boolean closed;
 
   /** The entries before this one are not needed. */
   private volatile long neededIndex;
 
-  Segments(Path folder, SpareFiles spares) {
+  Segments(Path folder) {
     this.folder = folder;
-    this.spares = spares;
   }
 
   static Path fileIn(Path folder, long firstIndex) {
@@ -58,24 +54,20 @@ final class Segments implements Closeable {
   }
 
   /**
-   * Shows every entry to the caller, oldest first, and cuts off whatever follows the last. Close
-   * this even if it throws.
+   * Shows every entry to the caller, oldest first. Close this even if it throws.
    *
    * @param committedIndex a bad record up to this one is damage, and not a torn tail
    */
   void load(long committedIndex, Consumer<Entry> each) throws IOException {
     Folders.create(folder);
-    spares.deleteAll();
-    List<Path> files = LogSurvey.filesIn(folder);
-    boolean endsBadly = false;
-    for (Path path : files) {
+    for (Path path : LogSurvey.filesIn(folder)) {
       long firstIndex = firstIndexOf(path).orElseThrow();
       if (!segments.isEmpty() && nextIndex() != firstIndex) {
         throw damageAtTheEnd();
       }
       try (var scan = new RecordScan(path, RecordScan.Start.ofFile(firstIndex))) {
         open(firstIndex).load(scan, each);
-        endsBadly = path.equals(files.getLast()) && scan.endsBadly();
+        endsBadly = scan.endsBadly();
       }
     }
     if (segments.isEmpty()) {
@@ -83,11 +75,18 @@ final class Segments implements Closeable {
     }
     if (endsBadly && nextIndex() <= committedIndex) {
       throw damageAtTheEnd();
-    } else if (endsBadly) {
+    }
+  }
+
+  /**
+   * Cuts off whatever follows the last entry that was loaded. The last process may have died before
+   * it synced the others, and we are about to vouch for them.
+   */
+  void syncWhatWasLoaded() throws IOException {
+    if (endsBadly) {
       LOG.warn("Dropping torn or damaged bytes after entry {} in {}", nextIndex() - 1, folder);
     }
-    // The last process may have died before it synced these, and we are about to vouch for them.
-    newest().cutTo(endsBadly ? newest().endOffset() : newest().usedBytes());
+    newest().truncateFrom(nextIndex());
     Folders.sync(folder);
   }
 
@@ -112,113 +111,52 @@ final class Segments implements Closeable {
     return segments.lastEntry().getValue();
   }
 
-  List<Segment> older() {
-    return List.copyOf(segments.headMap(segments.lastKey()).values());
-  }
-
   /** The only one that can have this entry, or null. */
   Segment holderOf(long index) {
     Map.Entry<Long, Segment> holder = segments.floorEntry(index);
     return holder == null ? null : holder.getValue();
   }
 
-  /** Adds an empty segment. Returns whether its file is a reused one. */
-  boolean begin(long firstIndex) throws IOException {
-    Path path = fileIn(folder, firstIndex);
-    boolean isReused = spares.tryToMoveTo(path, firstIndex);
-    if (!isReused) {
-      Files.createFile(path);
-      Folders.sync(folder);
-    }
+  /** Adds an empty segment. */
+  void begin(long firstIndex) throws IOException {
+    Files.createFile(fileIn(folder, firstIndex));
+    Folders.sync(folder);
     open(firstIndex);
-    return isReused;
   }
 
   synchronized void truncateFrom(long index) throws IOException {
     while (segments.size() > 1 && segments.lastKey() > index) {
       delete(newest());
     }
-    // To cut a file within a block writes that block again.
-    if (!newest().forgetFrom(index)) {
-      newest().cutTo(newest().usedBytes());
-    } else if (!tryToPack(newest())) {
-      newest().cutTo(newest().endOffset());
-    }
+    newest().truncateFrom(index);
   }
 
   /** Leaves an empty log, whose first entry will have this index. */
   synchronized void restartAt(long index) throws IOException {
-    neededIndex = 0;
     while (!segments.isEmpty()) {
       delete(newest());
     }
-    Files.createFile(fileIn(folder, index));
-    Folders.sync(folder);
-    open(index);
+    begin(index);
   }
 
   void needOnlyFrom(long index) {
     neededIndex = index;
   }
 
-  /**
-   * Drops the oldest file if none of its entries is needed, and says whether it did.
-   *
-   * @param leastSpareBytes a file of at least this size may be kept for reuse
-   */
-  synchronized boolean dropOldest(long leastSpareBytes, long nowNanos, GradualDeleter deleter)
-      throws IOException {
-    Long second = closed || segments.isEmpty() ? null : segments.higherKey(firstIndex());
-    if (second == null || second > neededIndex) {
+  /** Whether none of the oldest file's entries is needed. The newest file always stays. */
+  boolean hasUnneededFile() {
+    Long holder = segments.floorKey(neededIndex);
+    return holder != null && segments.lowerKey(holder) != null;
+  }
+
+  /** Drops the oldest file if it is not needed, and says whether it did. */
+  synchronized boolean dropOldest(GradualDeleter deleter) throws IOException {
+    if (closed || !hasUnneededFile()) {
       return false;
     }
     Segment oldest = segments.firstEntry().getValue();
-    oldest.close();
-    if (oldest.usedBytes() >= leastSpareBytes
-        && Generation.isPadded(oldest.generation())
-        && spares.tryToKeep(oldest, nowNanos)) {
-      segments.remove(oldest.firstIndex);
-    } else {
-      deleter.hold(oldest.path);
-      delete(oldest);
-    }
-    return true;
-  }
-
-  /** A file that has taken many small writes is mostly padding. */
-  static boolean isWorthPacking(Segment segment) {
-    int wastedBytes = segment.usedBytes() - segment.recordBytes();
-    return wastedBytes > Math.max(LEAST_WASTED_BYTES, segment.recordBytes());
-  }
-
-  /** Leaves little but its records in a file, unless it has been dropped or is being written. */
-  synchronized void shrinkIfOlder(Segment segment) throws IOException {
-    if (!closed && holderOf(segment.firstIndex) == segment && segment != newest()) {
-      shrink(segment);
-    }
-  }
-
-  synchronized void shrink(Segment segment) throws IOException {
-    boolean isPacked = isWorthPacking(segment) && tryToPack(segment);
-    if (!isPacked && Files.size(segment.path) > segment.usedBytes()) {
-      segment.cutTo(segment.usedBytes());
-    }
-  }
-
-  /** Returns false if no copy can be made, as on a full disk. */
-  private boolean tryToPack(Segment segment) throws IOException {
-    Path copy = null;
-    try {
-      copy = spares.scratchFile();
-      segment.copyTo(copy);
-    } catch (IOException e) {
-      LOG.debug("Could not copy {}", segment.path, e);
-      if (copy != null) {
-        Files.deleteIfExists(copy);
-      }
-      return false;
-    }
-    segment.replaceWith(copy);
+    deleter.hold(oldest.path);
+    delete(oldest);
     return true;
   }
 

@@ -108,7 +108,7 @@ public final class SetAsideLog implements Closeable {
   public ByteString recordsAfter(long index, int enoughBytes) throws IOException {
     ByteString records = ByteString.EMPTY;
     for (long next = index + 1; next <= lastIndex() && records.size() < enoughBytes; next++) {
-      byte[] record = LogRecord.encode(read(next), Generation.NO_FILE);
+      byte[] record = LogRecord.encode(read(next));
       records = records.concat(UnsafeByteOperations.unsafeWrap(record));
     }
     return records;

@@ -3,9 +3,6 @@ package io.tenure.raft.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.tenure.raft.FailureLatch;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +15,7 @@ class GroupCommitTest {
   private final List<Runnable> begun = new ArrayList<>();
   private final List<String> heard = new CopyOnWriteArrayList<>();
   private final GroupCommit syncs =
-      new GroupCommit(new FailureLatch(_ -> heard.add("fuse")), begun::add, Duration.ZERO);
+      new GroupCommit(begun::add, Duration.ZERO);
 
   @Test
   void laterSyncEndsFirst_itsAcknowledgementWaitsForTheEarlierOneToo() {
@@ -35,24 +32,11 @@ class GroupCommitTest {
   }
 
   @Test
-  void syncFails_theFuseBlowsBeforeAnythingIsAcknowledged() {
-    syncs.begin(
-        () -> {
-          throw new IOException("Input/output error");
-        });
-    syncs.afterAll(() -> heard.add("entry"));
-
-    begun.getFirst().run();
-
-    assertThat(heard).containsExactly("fuse", "entry");
-  }
-
-  @Test
   void diskHasBecomeQuick_aWriteReturnsOnlyOnceTheEarlierOnesHaveEnded()
       throws InterruptedException {
     append("slow");
 
-    Thread quick = Thread.ofPlatform().start(this::finishAWrite);
+    Thread quick = Thread.ofPlatform().start(() -> syncs.finish(() -> {}));
 
     assertThat(quick.join(Duration.ofMillis(200))).isFalse();
     begun.getFirst().run();
@@ -77,13 +61,5 @@ class GroupCommitTest {
   private void append(String name) {
     syncs.begin(() -> {});
     syncs.afterAll(() -> heard.add(name));
-  }
-
-  private void finishAWrite() {
-    try {
-      syncs.finish(() -> {});
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

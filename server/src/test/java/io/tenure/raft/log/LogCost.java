@@ -9,15 +9,17 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Measures what one node's logs cost, for journal/overwritten-log.md. Its argument is a folder.
+ * Measures what one node's logs cost, for journal/node-log.md. Its argument is a folder.
  *
  * <p>Each group takes an entry every 4 ms. The node is the near follower of a third of them, and
  * syncs those at once. It leads another third, whose syncs may wait 10 ms, and gets the rest in
@@ -32,29 +34,27 @@ final class LogCost {
   private static final int WARM_UP_MILLIS = 3000;
   private static final long MILLI_NANOS = 1_000_000;
 
-  private enum Design {
-    APPENDED,
-    OVERWRITTEN,
-    ONE_FOR_ALL
-  }
-
   private final List<EntryLog> logs = new ArrayList<>();
   private final long[] lastIndexes;
+  private final NodeLog node;
+  private final Queue<Runnable> afterPass = new ConcurrentLinkedQueue<>();
+  private final Queue<Long> waitsNanos = new ConcurrentLinkedQueue<>();
   private final int groups;
   private final ByteString data;
 
-  private LogCost(Path folder, Design design, int groups, ExecutorService background)
-      throws IOException {
+  private LogCost(Path folder, int groups, ExecutorService background) throws IOException {
     this.groups = groups;
-    this.data =
-        ByteString.copyFrom(new byte[BYTES_PER_SECOND / 1000 * ENTRY_EVERY_MILLIS / groups]);
-    this.lastIndexes = new long[design == Design.ONE_FOR_ALL ? 1 : groups];
-    for (int number = 0; number < lastIndexes.length; number++) {
+    byte[] bytes = new byte[BYTES_PER_SECOND / 1000 * ENTRY_EVERY_MILLIS / groups];
+    new SplittableRandom(1).nextBytes(bytes);
+    this.data = ByteString.copyFrom(bytes);
+    this.lastIndexes = new long[groups];
+    this.node = new NodeLog("a", folder, afterPass::add, background);
+    for (int number = 0; number < groups; number++) {
       Path replica = folder.resolve(Integer.toString(number));
       Files.createDirectories(replica.resolve("meta"));
-      var settings = new LogSettings(replica, 16 << 20, () -> design == Design.APPENDED);
+      var settings = new LogSettings(replica, 16 << 20, () -> false);
       var latch = new FailureLatch(failure -> System.out.println("failed: " + failure));
-      logs.add(new QueuedLog(settings, 0, latch, background, Duration.ofMillis(2), _ -> {}));
+      logs.add(node.open(settings, 0, latch, _ -> {}));
     }
   }
 
@@ -62,23 +62,28 @@ final class LogCost {
     Path folder = Files.createTempDirectory(Path.of(arguments[0]), "log-cost");
     try (ExecutorService background = Executors.newCachedThreadPool()) {
       for (int groups : List.of(3, 9, 27)) {
-        for (Design design : Design.values()) {
-          double share = new LogCost(folder, design, groups, background).measure();
-          System.out.printf("%d groups, %s: %.1f%% of a core%n", groups, design, 100 * share);
-          Folders.delete(folder);
-        }
+        System.out.println(new LogCost(folder, groups, background).measure());
+        Folders.delete(folder);
       }
     }
   }
 
   /** Counts the CPU of all threads but this one. */
-  private double measure() {
+  private String measure() {
     drive(WARM_UP_MILLIS);
+    waitsNanos.clear();
     long startNanos = othersCpuNanos();
     drive(MEASURED_MILLIS);
     long usedNanos = othersCpuNanos() - startNanos;
+    long[] waits = waitsNanos.stream().mapToLong(Long::longValue).sorted().toArray();
     logs.forEach(EntryLog::close);
-    return (double) usedNanos / (MEASURED_MILLIS * MILLI_NANOS);
+    node.close();
+    return "%d groups: %.1f%% of a core. An urgent sync took %.2f ms at p50, and %.2f at p99"
+        .formatted(
+            groups,
+            100.0 * usedNanos / (MEASURED_MILLIS * MILLI_NANOS),
+            (double) waits[waits.length / 2] / MILLI_NANOS,
+            (double) waits[waits.length * 99 / 100] / MILLI_NANOS);
   }
 
   private static long othersCpuNanos() {
@@ -94,8 +99,11 @@ final class LogCost {
         boolean isFar = group % 3 == 2;
         int everyMillis = isFar ? BUNCH_EVERY_MILLIS : ENTRY_EVERY_MILLIS;
         if ((now + group) % everyMillis == 0) {
-          append(group % logs.size(), everyMillis / ENTRY_EVERY_MILLIS, group % 3 == 1 ? 10 : 0);
+          append(group, everyMillis / ENTRY_EVERY_MILLIS, group % 3 == 1 ? 10 : 0);
         }
+      }
+      while (!afterPass.isEmpty()) {
+        afterPass.remove().run();
       }
     }
   }
@@ -110,6 +118,8 @@ final class LogCost {
         log.dropBefore(index - keptEntries);
       }
     }
-    log.sync(withinMillis * MILLI_NANOS, () -> {});
+    long askedNanos = System.nanoTime();
+    Runnable timing = () -> waitsNanos.add(System.nanoTime() - askedNanos);
+    log.sync(withinMillis * MILLI_NANOS, withinMillis == 0 ? timing : () -> {});
   }
 }

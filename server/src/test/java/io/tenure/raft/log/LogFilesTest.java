@@ -13,16 +13,13 @@ import io.tenure.raft.core.Voters;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,19 +30,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The log starts with entries 1 to 6, two to a file. Entries 1 and 4 name voters. */
 class LogFilesTest {
-  private int segmentBytes = 60;
-  private static final int RECORD_BYTES = LogRecord.OVERHEAD_BYTES + 20;
+  private static final int SEGMENT_BYTES = 60;
+  private static final int RECORD_BYTES = LogRecord.encode(data(1, 1)).length;
 
   @TempDir Path replica;
   private Path folder;
   private Path meta;
-  private boolean isDirect = true;
   private final List<Throwable> failures = new ArrayList<>();
   private final List<Runnable> background = new ArrayList<>();
   private long committedIndex;
   private LogFiles log;
   private final List<Entry> shown = new ArrayList<>();
-  private long nowNanos;
 
   @BeforeEach
   void fill() throws IOException {
@@ -64,7 +59,6 @@ class LogFilesTest {
 
   @Test
   void anEarlierProcessMayHaveFailedToSync_everyStartWritesTheNewestFileAgain() throws IOException {
-    isDirect = false;
     log.close();
     Path newest = Folders.list(folder).getLast();
     FileTime longAgo = FileTime.fromMillis(0);
@@ -143,15 +137,15 @@ class LogFilesTest {
     assertThat(entries()).hasSize(6);
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {7, 8, 100})
-  void prefixReachesTheEndOrBeyond_theLogGoesOnFromThere(long firstKept) {
-    log.dropBefore(firstKept);
+  @Test
+  void prefixReachesTheEnd_theLastFileGoesOnceAnotherHasBegun() {
+    log.dropBefore(7);
     background.forEach(Runnable::run);
-    append(data(firstKept, 2));
+    append(data(7, 2));
+    background.forEach(Runnable::run);
     reopen();
 
-    assertThat(entries()).endsWith(data(firstKept, 2)).doesNotContainNull();
+    assertThat(entries()).containsExactly(data(7, 2));
     assertThat(failures).isEmpty();
   }
 
@@ -352,61 +346,6 @@ class LogFilesTest {
     }
   }
 
-  @Test
-  void droppedFilesAreKeptAndOneIsReused_aMinuteLaterNothingOfTheirEntriesIsLeft()
-      throws IOException {
-    append(new Entry(7, 1, Entry.Kind.COMMAND, ByteString.copyFromUtf8("secret".repeat(2000))));
-    append(data(8, 1), data(9, 1));
-    log.dropBefore(8);
-    runBackground();
-    for (int index = 10; index < 18; index += 2) {
-      append(data(index, 1), data(index + 1, 1));
-    }
-    assertThat(allBytes()).contains("secret");
-
-    nowNanos += SpareFiles.KEEP_NANOS;
-    log.tidy();
-    runBackground();
-
-    assertThat(allBytes()).doesNotContain("secret");
-    reopen();
-    assertThat(entries()).hasSize(10);
-  }
-
-  @Test
-  void aQuietLogTakesOneSmallEntryAtATime_itsPaddingIsFreed() throws IOException {
-    segmentBytes = 1 << 20;
-    reopen();
-    for (int index = 7; index < 300; index++) {
-      append(data(index, 1));
-    }
-    List<Entry> expected = new ArrayList<>(entries());
-    expected.add(data(300, 1));
-
-    log.tidy();
-    append(data(300, 1));
-
-    assertThat(Files.size(file(2))).isLessThan(32 << 10);
-    assertThat(entries()).isEqualTo(expected);
-    reopen();
-    assertThat(shown).isEqualTo(expected);
-  }
-
-  private void runBackground() {
-    background.forEach(Runnable::run);
-    background.clear();
-  }
-
-  private String allBytes() throws IOException {
-    var all = new StringBuilder();
-    try (Stream<Path> paths = Files.walk(replica)) {
-      for (Path path : paths.filter(Files::isRegularFile).toList()) {
-        all.append(Files.readString(path, StandardCharsets.ISO_8859_1));
-      }
-    }
-    return all.toString();
-  }
-
   private long termBeforeTheNewestFile() throws IOException {
     log.close();
     while (Folders.list(folder).size() > 1) {
@@ -437,16 +376,9 @@ class LogFilesTest {
 
   private void open() {
     FailureLatch latch = new FailureLatch(failures::add);
-    var syncs = new GroupCommit(latch, Thread::startVirtualThread, Duration.ofHours(1));
-    var settings =
-        new LogSettings(
-            replica,
-            segmentBytes,
-            () -> false,
-            path -> isDirect && BlockWriter.canBeDirect(path),
-            () -> nowNanos);
+    var settings = new LogSettings(replica, SEGMENT_BYTES, () -> false);
     shown.clear();
-    log = new LogFiles(settings, committedIndex, latch, background::add, syncs, shown::add);
+    log = new LogFiles(settings, committedIndex, latch, background::add, shown::add);
   }
 
   private void append(Entry... entries) {

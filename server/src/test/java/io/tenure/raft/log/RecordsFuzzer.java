@@ -7,25 +7,35 @@ import io.tenure.raft.core.Entry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.zip.CRC32C;
 
 /**
- * Any bytes as a record of a log, in either form. They are also tried with their checksum put
- * right, or no input would get past it. What is accepted must survive being written again.
+ * Any bytes as a record of a replica's log, and of a node's. They are also tried with their
+ * checksums put right, or no input would get past those. What is accepted must survive being
+ * written again.
  */
 public final class RecordsFuzzer {
+  private static final int INNER = NodeRecord.HEADER_BYTES;
+
   private RecordsFuzzer() {}
 
   public static void fuzzerTestOneInput(byte[] input) {
     check(input);
-    if (input.length >= 2 * Integer.BYTES) {
-      int end = input.length - Integer.BYTES;
-      ByteBuffer newForm = ByteBuffer.wrap(input.clone()).order(ByteOrder.LITTLE_ENDIAN);
-      check(newForm.putInt(end, checksum(input, 0, end)).array());
-      ByteBuffer oldForm = ByteBuffer.wrap(input.clone());
-      check(oldForm.putInt(Integer.BYTES, checksum(input, 8, input.length)).array());
+    if (input.length >= LogRecord.HEADER_BYTES) {
+      check(withChecksum(input, 0).array());
     }
+    if (input.length >= INNER + LogRecord.HEADER_BYTES) {
+      ByteBuffer record = withChecksum(input, INNER);
+      var crc = new CRC32C();
+      crc.update(record.array(), 0, INNER - Integer.BYTES);
+      crc.update(record.array(), INNER, LogRecord.HEADER_BYTES);
+      check(record.putInt(INNER - Integer.BYTES, (int) crc.getValue()).array());
+    }
+  }
+
+  private static ByteBuffer withChecksum(byte[] input, int start) {
+    int checksum = checksum(input, start + LogRecord.HEADER_BYTES, input.length);
+    return ByteBuffer.wrap(input.clone()).putInt(start + Integer.BYTES, checksum);
   }
 
   private static void check(byte[] bytes) {
@@ -37,8 +47,13 @@ public final class RecordsFuzzer {
     LogRecord record = LogRecord.at(bytes, 0);
     if (record != null) {
       Entry entry = record.entry();
-      assertThat(LogRecord.decode(LogRecord.encode(entry, Generation.NO_FILE)).entry())
-          .isEqualTo(entry);
+      assertThat(LogRecord.decode(LogRecord.encode(entry)).entry()).isEqualTo(entry);
+    }
+    NodeRecord placed = NodeRecord.decode(bytes);
+    if (placed != null) {
+      ByteBuffer again = ByteBuffer.allocate(INNER + LogRecord.encode(placed.entry()).length);
+      new NodeRecord.Encoder().put(again, -1, placed.fileIndex(), placed.offset(), placed.entry());
+      assertThat(NodeRecord.decode(again.array())).isEqualTo(placed);
     }
   }
 

@@ -50,14 +50,35 @@ public enum PlantedBug {
       "file.force(false);",
       ""),
 
-  /** On a slow disk, a replica acknowledges any number of entries whose sync has only begun. */
+  /** The same, but only once the node's log has begun to overwrite its earlier records. */
+  REUSED_FILE_NOT_SYNCED(
+      "raft/log/BlockWriter.java",
+      "    if (isDirect) {",
+      """
+      if (REUSED.contains(path)) {
+        return new BlockWriter(FileChannel.open(path, WRITE), true);
+      }
+      if (isDirect) {""",
+      "raft/log/BlockWriter.java",
+      "private final FileChannel file;",
+      """
+      private final FileChannel file;
+      static final java.util.Set<Path> REUSED = java.util.concurrent.ConcurrentHashMap.newKeySet();""",
+      "raft/log/NodeFiles.java",
+      "free.add(lap.file);",
+      "free.add(lap.file); BlockWriter.REUSED.add(lap.file.path);"),
+
+  /** The node's log is overwritten although the replicas have not synced their own files. */
+  OWN_FILES_NOT_SYNCED("raft/log/Segment.java", "file.force(false);", ""),
+
+  /** On a slow disk, a replica acknowledges entries whose sync has only begun. */
   ACK_BEFORE_SYNC(
       "raft/log/GroupCommit.java",
-      "if (all.isDone()) {",
-      "if (true) {",
-      "raft/log/GroupCommit.java",
-      "latest.size() == MOST_AT_ONCE",
-      "false"),
+      "    if (all.isDone()) {",
+      "    if (true) {",
+      "raft/log/NodeLog.java",
+      "BUFFERS.giveBack(write.buffer);\n          write.acknowledge();",
+      "write.acknowledge();"),
 
   REPLY_BEFORE_COMMIT("host/commit/OutputGate.java", "if (isClear && ", "if ("),
 

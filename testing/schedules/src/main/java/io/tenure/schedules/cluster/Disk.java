@@ -1,9 +1,9 @@
 package io.tenure.schedules.cluster;
 
 import io.tenure.kv.Folders;
-import io.tenure.raft.log.RecordPlaces;
 import io.tenure.schedules.jvm.Clock;
 import io.tenure.schedules.jvm.Scheduler;
+import io.tenure.testkit.LogCopies;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -88,11 +88,10 @@ public final class Disk {
 
   private void flipABitIn(Path file) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
-    var records = new RecordPlaces(file);
-    int total = records.totalBytes();
-    if (total > 0) {
-      int before = random.nextInt(Math.max(0, total - NEAR_THE_END_BYTES), total);
-      bytes[records.offsetAfter(before)] ^= 1;
+    if (bytes.length > 0) {
+      int offset = random.nextInt(Math.max(0, bytes.length - NEAR_THE_END_BYTES), bytes.length);
+      new LogCopies(folder).spoil(file, offset);
+      bytes[offset] ^= 1;
       Files.write(file, bytes, StandardOpenOption.WRITE);
     }
   }
@@ -103,7 +102,7 @@ public final class Disk {
   }
 
   private static long replicatedBytes(File file) {
-    File[] children = file.listFiles(child -> !List.of("table", "spare").contains(child.getName()));
+    File[] children = file.listFiles(child -> !List.of("table", "node-log").contains(child.getName()));
     return children == null
         ? file.length()
         : Stream.of(children).mapToLong(Disk::replicatedBytes).sum();

@@ -121,7 +121,7 @@ final class Patches {
         redirectCalls(SERVER, ".*/FileChannel.force", Hook.of(DiskHooks.class, "sync")),
         redirectCalls(SERVER, ".*/FileChannel.open\\(", Hook.of(DiskHooks.class, "openFile")),
         redirectCalls(
-            "io/tenure/raft/log/BlockWriter.*",
+            "io/tenure/raft/log/RecordWriter.*",
             ".*/FileChannel.write\\(",
             Hook.of(DiskHooks.class, "write")),
         substituteClass("io/tenure/raft/.*", "java/io/RandomAccessFile", TrackedFile.class),

@@ -3,6 +3,7 @@ package io.tenure.torture.cluster;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 
 import io.tenure.testkit.Folders;
+import io.tenure.testkit.LogCopies;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -104,17 +105,12 @@ public record Disk(Path folder) {
     return path.getParent().endsWith("log") && path.toString().endsWith(".log");
   }
 
-  /** In a log, only the records count. */
-  private static long anyOffsetIn(Path path, RandomGenerator random) throws IOException {
-    if (!isOfRaftLog(path)) {
-      return random.nextLong(Files.size(path) - 16);
-    }
-    int[] offsets = LogLayout.recordOffsets(path);
-    return offsets[(int) random.nextLong(Math.max(1, offsets.length - 16))];
-  }
-
-  /** Ends the newest file of each Raft log in mid-record, and returns how many there were. */
+  /**
+   * Ends the newest file of each Raft log in mid-record, and returns how many there were. The
+   * node's log would mend them, so it is lost too, with the entries that only it had.
+   */
   public int tearLogTails(RandomGenerator random) throws IOException {
+    Folders.emptied(new LogCopies(folder).folder());
     Map<Path, Path> newest = new TreeMap<>();
     for (Path path : files()) {
       if (isOfRaftLog(path)) {
@@ -123,9 +119,7 @@ public record Disk(Path folder) {
     }
     for (Path path : newest.values()) {
       try (var file = new RandomAccessFile(path.toFile(), "rw")) {
-        int[] offsets = LogLayout.recordOffsets(path);
-        int keptBytes = offsets.length - random.nextInt(1, 300);
-        file.setLength(keptBytes > 0 ? offsets[keptBytes] : 0);
+        file.setLength(Math.max(0, file.length() - random.nextInt(1, 300)));
         file.seek(file.length());
         file.write(noise(random.nextBoolean() ? 0 : random.nextInt(1, 100), random));
       }
@@ -144,7 +138,11 @@ public record Disk(Path folder) {
         random.ints(3, 0, candidates.size()).distinct().mapToObj(candidates::get).toList();
     for (Path path : victims) {
       try (var file = new RandomAccessFile(path.toFile(), "rw")) {
-        file.seek(anyOffsetIn(path, random));
+        long offset = random.nextLong(file.length() - 16);
+        if (isOfRaftLog(path)) {
+          new LogCopies(folder).spoil(path, (int) offset);
+        }
+        file.seek(offset);
         file.write(noise(16, random));
       }
     }
