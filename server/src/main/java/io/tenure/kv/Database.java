@@ -69,13 +69,14 @@ final class Database implements AutoCloseable {
     }
   }
 
-  boolean isKnownToLack(byte[] key) {
-    return !expiring.mayHold(key) && !db.keyMayExist(key, null);
-  }
-
-  boolean hasInMemory(byte[] key) {
+  Glimpse glimpse(byte[] key) {
     Holder<byte[]> value = new Holder<>();
-    return !expiring.mayHold(key) && db.keyMayExist(key, value) && value.getValue() != null;
+    if (expiring.mayHold(key)) {
+      return Glimpse.UNKNOWN;
+    } else if (!db.keyMayExist(key, value)) {
+      return Glimpse.of(null);
+    }
+    return value.getValue() == null ? Glimpse.UNKNOWN : Glimpse.of(value.getValue());
   }
 
   /** Checks every block of every family. */

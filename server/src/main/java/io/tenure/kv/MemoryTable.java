@@ -6,7 +6,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
@@ -17,11 +19,18 @@ import java.util.function.Consumer;
  * was deleted by its key, as a null value, so that it can cut scans short as a real table does.
  */
 public final class MemoryTable implements Table {
+  private static final int MOST_RECENT_KEYS = 256;
+
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
   private final List<Runnable> staged = new ArrayList<>();
   private final RowPool pool = new RowPool();
   private Executor readers = Runnable::run;
   private long appliedIndex;
+
+  /** The keys that have changed after the index below, as a real table's buffers have them. */
+  private final Set<byte[]> recent = new TreeSet<>(Arrays::compareUnsigned);
+
+  private long recentAfterIndex;
 
   /** What one write has replaced. A read that holds one can undo all writes from there on. */
   private static final class Undo {
@@ -71,16 +80,21 @@ public final class MemoryTable implements Table {
     return rows.get(key);
   }
 
-  /** It lets one key in eight pass for one whose filter is not in the cache. */
+  /** Throws if a real table would believe something that is wrong. */
   @Override
-  public boolean isKnownToLack(byte[] key) {
-    return get(key) == null && Arrays.hashCode(key) % 8 != 0;
+  public byte[] get(byte[] key, byte[] known, long knownAtIndex) {
+    byte[] value = get(key);
+    if (knownAtIndex >= recentAfterIndex && !recent.contains(key) && !Arrays.equals(known, value)) {
+      throw new IllegalStateException("a row was not as its reader claims");
+    }
+    return value;
   }
 
-  /** Likewise, one row in eight passes for one that is only on disk. */
+  /** It lets one key in eight pass for one that only the disk knows of. */
   @Override
-  public boolean hasInMemory(byte[] key) {
-    return get(key) != null && Arrays.hashCode(key) % 8 != 0;
+  public Glimpse glimpse(byte[] key) {
+    byte[] value = get(key);
+    return Arrays.hashCode(key) % 8 == 0 ? Glimpse.UNKNOWN : Glimpse.of(value);
   }
 
   @Override
@@ -132,6 +146,7 @@ public final class MemoryTable implements Table {
   }
 
   private void noteReplaced(byte[] key, byte[] value) {
+    recent.add(key);
     nextUndo.key = key;
     nextUndo.value = value;
     nextUndo.next = new Undo();
@@ -200,6 +215,10 @@ public final class MemoryTable implements Table {
     staged.clear();
     pool.takeAllBack();
     appliedIndex = index;
+    if (recent.size() > MOST_RECENT_KEYS) {
+      recent.clear();
+      recentAfterIndex = index;
+    }
   }
 
   @Override

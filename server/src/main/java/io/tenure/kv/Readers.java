@@ -25,6 +25,9 @@ final class Readers extends ThreadPoolExecutor {
   /** About what it takes to read twenty blocks. */
   private static final long PROGRESS_CPU_NANOS = 500_000;
 
+  /** Measuring takes a system call, and nearly every read has ended before anybody looks. */
+  private static final long UNMEASURED = -1;
+
   private static final ThreadMXBean CPU_TIMES = ManagementFactory.getThreadMXBean();
 
   /** When a busy reader was last seen to make progress, and its processor time by then. */
@@ -48,6 +51,9 @@ final class Readers extends ThreadPoolExecutor {
     busy.replaceAll(
         (reader, last) -> {
           long cpuNanos = CPU_TIMES.getThreadCpuTime(reader.threadId());
+          if (last.cpuNanos == UNMEASURED) {
+            return new Progress(last.nanos, cpuNanos);
+          }
           return cpuNanos - last.cpuNanos >= PROGRESS_CPU_NANOS
               ? new Progress(System.nanoTime(), cpuNanos)
               : last;
@@ -62,7 +68,7 @@ final class Readers extends ThreadPoolExecutor {
 
   @Override
   protected void beforeExecute(Thread reader, Runnable read) {
-    busy.put(reader, new Progress(System.nanoTime(), CPU_TIMES.getCurrentThreadCpuTime()));
+    busy.put(reader, new Progress(System.nanoTime(), UNMEASURED));
   }
 
   @Override

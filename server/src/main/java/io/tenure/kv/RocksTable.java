@@ -108,15 +108,15 @@ public final class RocksTable implements Table, AutoCloseable {
   }
 
   @Override
-  public boolean isKnownToLack(byte[] key) {
+  public byte[] get(byte[] key, byte[] known, long knownAtIndex) {
     requireOpen();
-    return rows.isKnownToLack(key);
+    return rows.get(key, known, knownAtIndex);
   }
 
   @Override
-  public boolean hasInMemory(byte[] key) {
+  public Glimpse glimpse(byte[] key) {
     requireOpen();
-    return rows.hasInMemory(key);
+    return rows.glimpse(key);
   }
 
   @Override
@@ -345,6 +345,7 @@ public final class RocksTable implements Table, AutoCloseable {
       throw DiskException.unknownFormat(folder.toString(), format, FORMAT);
     }
     appliedIndex = number(get(APPLIED_KEY));
+    rows.beginAfter(appliedIndex);
   }
 
   /** RocksDB would crash the process instead. */

@@ -25,11 +25,25 @@ public interface Table {
   /** Returns null if there is no such key. */
   byte[] get(byte[] key);
 
-  /** Whether memory alone shows that there is no such key. It never waits for the disk. */
-  boolean isKnownToLack(byte[] key);
+  /**
+   * Has exactly the result of {@link #get}, for a caller who has read the row from any replica that
+   * had applied this index. If that was lately, the disk is not read again.
+   *
+   * @param known null if there was no such key
+   */
+  byte[] get(byte[] key, byte[] known, long knownAtIndex);
+
+  /** What memory alone shows of a row. It never waits for the disk. */
+  Glimpse glimpse(byte[] key);
+
+  default boolean isKnownToLack(byte[] key) {
+    return glimpse(key).isAbsent();
+  }
 
   /** Whether the row is in memory, so that {@link #get} will probably not wait for the disk. */
-  boolean hasInMemory(byte[] key);
+  default boolean hasInMemory(byte[] key) {
+    return glimpse(key).value() != null;
+  }
 
   /** A row to fill and to put. */
   Row newRow();

@@ -41,12 +41,21 @@ final class WriteBehind {
 
   private boolean hasHadMoreTime;
   private volatile long buffersWritten;
+
+  /** The buffers have every change that came after this index of the log. */
+  private long writtenIndex = Long.MAX_VALUE;
+
   private CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
 
   WriteBehind(Database database, Executor writers, BufferBudget.Share budget) {
     this.database = database;
     this.writers = writers;
     this.budget = budget;
+  }
+
+  /** To be called once, with the applied index of the database as it was opened. */
+  synchronized void beginAfter(long index) {
+    writtenIndex = index;
   }
 
   /** No read sees a part of these changes. */
@@ -137,6 +146,7 @@ final class WriteBehind {
     }
     synchronized (this) {
       sealed.removeLast();
+      writtenIndex = Math.max(writtenIndex, RocksTable.number(buffer.find(RocksTable.APPLIED_KEY)));
       buffersWritten++;
     }
     buffer.clear();
@@ -176,13 +186,20 @@ final class WriteBehind {
     return isDeletion(value) ? null : value != null ? value : database.get(key);
   }
 
-  boolean isKnownToLack(byte[] key) {
-    return findBuffered(key) == null && database.isKnownToLack(key);
+  /** As {@link Table#get(byte[], byte[], long)}. */
+  byte[] get(byte[] key, byte[] known, long knownAtIndex) {
+    synchronized (this) {
+      if (knownAtIndex >= writtenIndex) {
+        byte[] value = findBuffered(key);
+        return isDeletion(value) ? null : value != null ? value : known;
+      }
+    }
+    return get(key);
   }
 
-  boolean hasInMemory(byte[] key) {
+  Glimpse glimpse(byte[] key) {
     byte[] value = findBuffered(key);
-    return value != null ? !isDeletion(value) : database.hasInMemory(key);
+    return value == null ? database.glimpse(key) : Glimpse.of(isDeletion(value) ? null : value);
   }
 
   private synchronized byte[] findBuffered(byte[] key) {

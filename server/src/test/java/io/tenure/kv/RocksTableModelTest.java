@@ -66,6 +66,21 @@ class RocksTableModelTest {
   }
 
   @Test
+  void aReaderKnowsWhatARowWasAtSomeEarlierCommit_itGetsWhatTheRowIsNow() {
+    List<byte[]> keys = new ArrayList<>();
+    List<byte[]> values = new ArrayList<>();
+    for (int i = 0; i < 3000; i++) {
+      commitSomething();
+      keys.add(loneKey());
+      values.add(table.get(keys.getLast()));
+
+      int earlier = Math.max(0, i - random.nextInt(200));
+      assertThat(table.get(keys.get(earlier), values.get(earlier), earlier + 1))
+          .isEqualTo(table.get(keys.get(earlier)));
+    }
+  }
+
+  @Test
   void tableIsOpenedAgain_itIsExactlyAsAtTheCommitThatItNames() {
     while (log.size() < 1000) {
       commitSomething();
@@ -179,7 +194,8 @@ class RocksTableModelTest {
   private void compareSomething(Table actual, Table model) {
     byte[] lone = loneKey();
     assertThat(actual.get(lone)).isEqualTo(model.get(lone));
-    assertThat(actual.isKnownToLack(lone) && model.get(lone) != null).isFalse();
+    Glimpse glimpse = actual.glimpse(lone);
+    assertThat(glimpse.value()).isEqualTo(glimpse.isKnown() ? model.get(lone) : null);
 
     byte[] series = series();
     byte[] from = key();

@@ -48,6 +48,16 @@ class RocksTableTest {
   }
 
   @Test
+  void aRowIsKnownAsOfAnIndex_theFilesAreReadOnlyIfTheyAreNewer() {
+    table.put(bytes("b"), bytes("new"));
+    table.commit(2);
+    table.flushWithBuffers();
+
+    assertThat(table.get(bytes("a"), bytes("believed"), 2)).isEqualTo(bytes("believed"));
+    assertThat(table.get(bytes("b"), bytes("old"), 1)).isEqualTo(bytes("new"));
+  }
+
+  @Test
   void writesAreStaged_noReadSeesThemBeforeTheCommit() {
     table.put(bytes("a"), bytes("new"));
     table.putIn(SERIES, bytes("b"), null);

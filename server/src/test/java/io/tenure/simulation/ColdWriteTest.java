@@ -1,5 +1,8 @@
 package io.tenure.simulation;
 
+import io.tenure.wire.Question;
+import io.tenure.wire.Batch;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -56,6 +59,48 @@ class ColdWriteTest {
 
     // It takes a dozen further steps within the region, and each is about a millisecond here.
     assertThat(medianExcessMillis(names)).isLessThan(ROUND_TRIP_MILLIS);
+  }
+
+  @Test
+  void nameIsChosen_itsFirstWriteWaitsForNoCommitButTheDirectorys() {
+    assertThat(medianExcessMillis(NAMES)).isLessThan(2 * ROUND_TRIP_MILLIS);
+  }
+
+  /** They run on the last leader's proof, and the next one hears of them in their first commits. */
+  @Test
+  void theShardsLeaderChangesWhileChosenNamesStart_noTenancyIsLost() {
+    List<Result> results = new ArrayList<>();
+    for (int round = 0; round < 5; round++) {
+      for (String name : NAMES) {
+        bench.send(name + "-" + round, "add", Map.of(), "", results::add);
+        bench.world.runFor(4);
+      }
+      SimGroup shard = cluster.groups.get(1);
+      SimNode last = shard.leader();
+      while (shard.leader().equals(last)) {
+        shard.elect();
+      }
+      bench.world.runFor(3000);
+    }
+
+    assertThat(results).hasSize(5 * NAMES.size()).allMatch(it -> it.code() == Code.OK);
+    assertThat(cluster.meters.counter("tenure.host.tenancies.lost").count()).isZero();
+  }
+
+  @Test
+  void theNextLeaderCannotProveAChosenName_theTenancysOtherObjectsComeBack() {
+    NAMES.forEach(name -> write(name, ""));
+    cluster.network.loses = it -> it instanceof Batch;
+    NAMES.forEach(name -> bench.send(name + "-new", "add", Map.of(), "", _ -> {}));
+    bench.world.runFor(200);
+    cluster.network.loses = it -> it instanceof Question question && question.hasConfirmMap();
+    cluster.groups.get(1).elect();
+    long startedMillis = bench.nowMillis();
+
+    NAMES.forEach(name -> assertThat(write(name, "").value().toStringUtf8()).isEqualTo("2"));
+
+    assertThat(cluster.meters.counter("tenure.host.tenancies.lost").count()).isPositive();
+    assertThat(bench.nowMillis() - startedMillis).isLessThan(10_000);
   }
 
   /** One host's shares pass to its neighbour. When both are lost, a standby has to claim first. */

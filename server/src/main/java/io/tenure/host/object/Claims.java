@@ -1,5 +1,7 @@
 package io.tenure.host.object;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import io.tenure.cluster.Context;
 import io.tenure.host.idempotency.WaitingKeys;
 import io.tenure.host.lease.ClaimQueue;
@@ -36,7 +38,7 @@ import java.util.Set;
  * was given up after the asking.
  */
 public final class Claims {
-  /** A new name's first claim is put off for its proof, and perhaps a second for an heir. */
+  /** A first claim may be put off for its name's proof, and a second for an heir. */
   private static final int PROMPT_REPEATS = 2;
 
   record Wanted(
@@ -140,18 +142,33 @@ public final class Claims {
   /** The objects with the most calls waiting go first. */
   private void askFor(List<Wanted> all) {
     all.sort(Comparator.comparingInt(it -> -it.keys().all().size()));
+    Map<Boolean, List<Wanted>> kinds = all.stream().collect(partitioningBy(this::needsProof));
+    askFor(kinds.get(false), /* areNew= */ false);
+    askFor(kinds.get(true), /* areNew= */ true);
+  }
+
+  /**
+   * A look at such a name waits until the shard has heard from the directory, where a claim would
+   * be put off for a whole commit. So it is made in any share, and apart from other names.
+   */
+  private boolean needsProof(Wanted wanted) {
+    return wanted.rank() == ClaimQueue.Rank.NEW_NAME
+        && tenancy.context().layout().generatedHome(wanted.activation().object) == 0;
+  }
+
+  private void askFor(List<Wanted> all, boolean areNew) {
     var look = new OpenLook();
     for (Wanted wanted : all) {
       gathered.remove(wanted.activation().object);
       underWay.put(wanted.activation().object, new Sent(wanted, tenancy.nanoTime()));
       if (wanted.repeats() > 0
-          || (!tenancy.shares.holds(wanted.share()) && !mayHaveLeft(wanted.share()))) {
+          || (!areNew && !tenancy.shares.holds(wanted.share()) && !mayHaveLeft(wanted.share()))) {
         claimInLog(wanted);
         continue;
       }
       int names = 1 + wanted.keys().all().size();
       if (look.names + names > Shares.MOST_NAMES_PER_LOOK) {
-        ask(look);
+        ask(look, areNew);
         look = new OpenLook();
       }
       look.names += names;
@@ -161,7 +178,7 @@ public final class Claims {
       }
     }
     if (!look.objects.isEmpty()) {
-      ask(look);
+      ask(look, areNew);
     }
   }
 
@@ -197,8 +214,8 @@ public final class Claims {
     return sent.wanted();
   }
 
-  private void ask(OpenLook look) {
-    Look.Builder question = Look.newBuilder().setTenancy(tenancy.id());
+  private void ask(OpenLook look, boolean areNew) {
+    Look.Builder question = Look.newBuilder().setTenancy(tenancy.id()).setIsForNewNames(areNew);
     for (Wanted wanted : look.objects) {
       question.addObjects(
           Look.Wanted.newBuilder()

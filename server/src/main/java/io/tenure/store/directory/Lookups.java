@@ -2,16 +2,16 @@ package io.tenure.store.directory;
 
 import io.tenure.group.Leadership;
 import io.tenure.group.Machine;
+import io.tenure.kv.Glimpse;
 import io.tenure.wire.Address;
-import io.tenure.wire.Answer;
 import io.tenure.wire.Question;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 
 /**
- * Answers lookups off the group's loop, so that one which waits for the disk holds up no entry and
- * few other lookups. Those that arrive together share a task, and so one wake-up.
+ * Answers lookups. Those that memory cannot answer go to another thread, so that one which waits
+ * for the disk holds up no entry and few other lookups. If they arrive together they share a task,
+ * and so one wake-up.
  */
 final class Lookups {
   private static final int MOST_PER_TASK = 32;
@@ -20,16 +20,19 @@ final class Lookups {
 
   private final Machine.Parts parts;
   private final Leadership leadership;
-  private final Function<String, Answer.Builder> homes;
   private final List<Lookup> gathered = new ArrayList<>();
 
-  Lookups(Machine.Parts parts, Leadership leadership, Function<String, Answer.Builder> homes) {
+  Lookups(Machine.Parts parts, Leadership leadership) {
     this.parts = parts;
     this.leadership = leadership;
-    this.homes = homes;
   }
 
   void add(Address asker, Question question) {
+    Glimpse row = parts.table().glimpse(HomeRow.key(question.getObject()));
+    if (row.isKnown()) {
+      leadership.answer(asker, question.getId(), HomeRow.answerFrom(row.value()));
+      return;
+    }
     gathered.add(new Lookup(asker, question));
     if (gathered.size() == MOST_PER_TASK) {
       start();
@@ -47,7 +50,7 @@ final class Lookups {
   }
 
   private void answer(Lookup lookup) {
-    Answer.Builder home = homes.apply(lookup.question().getObject());
-    leadership.answer(lookup.asker(), lookup.question().getId(), home);
+    byte[] row = parts.table().get(HomeRow.key(lookup.question().getObject()));
+    leadership.answer(lookup.asker(), lookup.question().getId(), HomeRow.answerFrom(row));
   }
 }

@@ -1,7 +1,5 @@
 package io.tenure.store.directory;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.group.Leadership;
@@ -21,10 +19,9 @@ import io.tenure.wire.Lengths;
 import io.tenure.wire.Question;
 import io.tenure.wire.TrialLease;
 import io.tenure.wire.WhoLeads;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,13 +35,23 @@ import java.util.function.IntPredicate;
  * is right only once an entry that was proposed after the question arrived has been applied.
  */
 public final class Partition implements Machine {
-  private static final Duration ENTRY_INTERVAL = Duration.ofMillis(5);
+  private static final Duration ENTRY_INTERVAL = Duration.ofMillis(2);
   private static final int MAX_WAITING = 100_000;
 
-  /** A first home's row is its shard, with one more byte if the home may follow its callers. */
-  private static final int FOLLOWING_ROW_BYTES = Integer.BYTES + 1;
+  /** Those that ask about one new name are mostly a few edges, and its shard. */
+  private static final int MOST_RIDERS = 8;
 
-  private record Waiter(Address asker, Question question, long entryNumber) {}
+  /**
+   * @param absentAtIndex an index at which the name had no home, or 0
+   * @param riders later questions about the home that this one creates. They need no entry of their
+   *     own, since a hit is right at any time
+   */
+  private record Waiter(
+      Address asker,
+      Question question,
+      long entryNumber,
+      long absentAtIndex,
+      List<Waiter> riders) {}
 
   private final Table table;
   private final Log log;
@@ -55,6 +62,7 @@ public final class Partition implements Machine {
   private final HeldSnapshots snapshots;
   private final TrialLeases trials;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private final Map<String, Waiter> creators = new HashMap<>();
   private final DirectoryEntry.Builder nextEntry = DirectoryEntry.newBuilder();
   private long nextNumber = 1;
 
@@ -70,7 +78,7 @@ public final class Partition implements Machine {
     this.log = parts.log();
     this.leadership = new Leadership(parts);
     this.pacer = new Pacer(parts.loop(), ENTRY_INTERVAL, this::propose);
-    this.lookups = new Lookups(parts, leadership, this::lookUp);
+    this.lookups = new Lookups(parts, leadership);
     this.snapshots = new HeldSnapshots(parts, leadership, HomeExporter::read);
     this.trials =
         new TrialLeases(parts, leadership, this::proposeTrial, this::answerTrial, _ -> true);
@@ -92,32 +100,53 @@ public final class Partition implements Machine {
   }
 
   private void consider(Address asker, Question question) {
+    Waiter creator = question.hasNewHome() ? null : creators.get(question.getObject());
+    if (creator != null && creator.riders().size() < MOST_RIDERS) {
+      creator.riders().add(new Waiter(asker, question, creator.entryNumber(), 0, List.of()));
+      return;
+    }
     int shard = homeOf(question.getObject());
     if (shard != 0 && !isOutOfDateFor(question)) {
       leadership.answer(asker, question.getId(), Answer.newBuilder().setHome(shard));
     } else if (!leadership.leads() || (question.hasCreateHome() && !mayCreate(question))) {
       leadership.decline(asker, question);
     } else {
-      if (waiters.size() == MAX_WAITING) {
-        waiters.remove();
-      }
-      if (question.getCreateHome() != 0) {
-        nextEntry
-            .addHomesBuilder()
-            .setObject(question.getObject())
-            .setShard(question.getCreateHome())
-            .setMayFollow(question.getMayFollow());
-      }
-      if (question.hasNewHome()) {
-        nextEntry
-            .addHomesBuilder()
-            .setObject(question.getObject())
-            .setShard(question.getNewHome().getShard())
-            .setMove(question.getNewHome().getMove());
-      }
-      waiters.add(new Waiter(asker, question, nextNumber));
-      pacer.request();
+      long absentAtIndex = shard == 0 ? table.appliedIndex() : 0;
+      awaitEntry(new Waiter(asker, question, nextNumber, absentAtIndex, new ArrayList<>(0)));
     }
+  }
+
+  private void awaitEntry(Waiter waiter) {
+    Question question = waiter.question();
+    if (waiters.size() == MAX_WAITING) {
+      var _ = takeOldestWaiter();
+    }
+    if (question.getCreateHome() != 0) {
+      creators.putIfAbsent(question.getObject(), waiter);
+      nextEntry
+          .addHomesBuilder()
+          .setObject(question.getObject())
+          .setShard(question.getCreateHome())
+          .setMayFollow(question.getMayFollow())
+          .setAbsentAtIndex(waiter.absentAtIndex());
+    }
+    if (question.hasNewHome()) {
+      nextEntry
+          .addHomesBuilder()
+          .setObject(question.getObject())
+          .setShard(question.getNewHome().getShard())
+          .setMove(question.getNewHome().getMove());
+    }
+    waiters.add(waiter);
+    pacer.request();
+  }
+
+  private Waiter takeOldestWaiter() {
+    Waiter oldest = waiters.remove();
+    if (oldest.question().getCreateHome() != 0) {
+      creators.remove(oldest.question().getObject(), oldest);
+    }
+    return oldest;
   }
 
   private boolean mayCreate(Question question) {
@@ -135,7 +164,8 @@ public final class Partition implements Machine {
   }
 
   private boolean isOutOfDateFor(Question question) {
-    return question.hasNewHome() && question.getNewHome().getMove() > moveOf(question.getObject());
+    return question.hasNewHome()
+        && question.getNewHome().getMove() > HomeRow.moveIn(rowOf(question.getObject(), 0));
   }
 
   private void proposeForBackup(Address asker, Question question) {
@@ -150,7 +180,7 @@ public final class Partition implements Machine {
       for (ExportPage.Home home : question.getImportPage().getHomesList()) {
         nextEntry.addHomesBuilder().setObject(home.getObject()).setShard(home.getShard());
       }
-      waiters.add(new Waiter(asker, question, nextNumber));
+      waiters.add(new Waiter(asker, question, nextNumber, 0, List.of()));
     }
     pacer.request();
   }
@@ -184,9 +214,12 @@ public final class Partition implements Machine {
     DirectoryEntry entry = Records.parse(DirectoryEntry.parser(), bytes);
     Map<String, Long> stagedMoves = new HashMap<>();
     for (DirectoryEntry.Home home : entry.getHomesList()) {
-      if (home.getMove() > stagedMoves.computeIfAbsent(home.getObject(), this::moveOf)) {
+      long lastMove =
+          stagedMoves.computeIfAbsent(
+              home.getObject(), it -> HomeRow.moveIn(rowOf(it, home.getAbsentAtIndex())));
+      if (home.getMove() > lastMove) {
         stagedMoves.put(home.getObject(), home.getMove());
-        table.put(key(home.getObject()), rowOf(home));
+        table.put(HomeRow.key(home.getObject()), HomeRow.of(home));
       }
     }
     table.commit(index);
@@ -199,57 +232,47 @@ public final class Partition implements Machine {
 
   private void answerUpTo(long entryNumber) {
     while (!waiters.isEmpty() && waiters.element().entryNumber() <= entryNumber) {
-      Waiter waiter = waiters.remove();
+      Waiter waiter = takeOldestWaiter();
       Question question = waiter.question();
-      int shard = homeOf(question.getObject());
+      int shard = HomeRow.shardIn(rowOf(question.getObject(), waiter.absentAtIndex()));
       if (question.hasImportPage()) {
         answerImport(waiter);
       } else if ((shard == 0 && question.hasCreateHome()) || isOutOfDateFor(question)) {
         // Its own entry was dropped.
-        leadership.decline(waiter.asker(), question);
+        decline(waiter);
       } else {
-        leadership.answer(waiter.asker(), question.getId(), Answer.newBuilder().setHome(shard));
+        answer(waiter, shard);
       }
     }
+  }
+
+  private void answer(Waiter waiter, int shard) {
+    leadership.answer(
+        waiter.asker(), waiter.question().getId(), Answer.newBuilder().setHome(shard));
+    waiter.riders().forEach(rider -> answer(rider, shard));
+  }
+
+  private void decline(Waiter waiter) {
+    leadership.decline(waiter.asker(), waiter.question());
+    waiter.riders().forEach(this::decline);
   }
 
   @Override
   public void leaderChanged(String leader, long term) {
     leadership.changed(leader, term);
-    waiters.forEach(waiter -> leadership.decline(waiter.asker(), waiter.question()));
+    waiters.forEach(this::decline);
     waiters.clear();
+    creators.clear();
     // What was decided in one term must not be proposed in another.
     nextEntry.clear();
   }
 
-  private Answer.Builder lookUp(String object) {
-    byte[] row = table.get(key(object));
-    return Answer.newBuilder()
-        .setHome(row == null ? 0 : ByteBuffer.wrap(row).getInt())
-        .setMayFollow(row != null && row.length == FOLLOWING_ROW_BYTES);
-  }
-
   private int homeOf(String object) {
-    return lookUp(object).getHome();
+    return HomeRow.shardIn(rowOf(object, 0));
   }
 
-  /** The number of the move that gave the name its home: 0 for the first, and -1 if it has none. */
-  private long moveOf(String object) {
-    byte[] row = table.get(key(object));
-    if (row == null) {
-      return -1;
-    }
-    return row.length <= FOLLOWING_ROW_BYTES ? 0 : ByteBuffer.wrap(row).getLong(Integer.BYTES);
-  }
-
-  private static byte[] rowOf(DirectoryEntry.Home home) {
-    ByteBuffer row = ByteBuffer.allocate(Integer.BYTES + Long.BYTES).putInt(home.getShard());
-    return home.getMove() == 0
-        ? Arrays.copyOf(row.array(), home.getMayFollow() ? FOLLOWING_ROW_BYTES : Integer.BYTES)
-        : row.putLong(home.getMove()).array();
-  }
-
-  private static byte[] key(String object) {
-    return ("h" + object).getBytes(UTF_8);
+  private byte[] rowOf(String object, long absentAtIndex) {
+    byte[] key = HomeRow.key(object);
+    return absentAtIndex == 0 ? table.get(key) : table.get(key, null, absentAtIndex);
   }
 }

@@ -1,15 +1,20 @@
 package io.tenure.store.shard;
 
+import io.tenure.group.Machine;
+import io.tenure.loop.Loop;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Question;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
+import java.util.SequencedSet;
 
 /**
  * Keeps a shard's leader from granting a lease on a name that lives in another shard. An edge or a
@@ -19,6 +24,10 @@ import java.util.Set;
  * <p>A commit under a lease proves that the name belongs here. Until there is one, a claim is put
  * off while the directory is asked. Any replica's answer will do: a shard that was ever the home
  * either still is, or has a forwarding record, on which no lease is granted.
+ *
+ * <p>So a proof holds for good, and an heir may start a proved name as it would a generated one. A
+ * new leader lacks the proof, and {@linkplain HeldBatches asks again}. {@code
+ * testing/models/proofs.pml} checks this.
  */
 final class HomeProofs {
   /**
@@ -30,17 +39,39 @@ final class HomeProofs {
   /** An answer is kept until its host claims again. One that is dropped is asked for afresh. */
   private static final int MOST_ANSWERS = 16 * MOST_ASKED;
 
+  /** With a tick's delay, this is still less than an asker waits before it doubts the leader. */
+  private static final long PATIENCE_NANOS = Duration.ofMillis(300).toNanos();
+
+  private static final int MOST_AWAITED = 4 * MOST_ASKED;
+
+  /** Something that waits for answers. */
+  private static final class Wait {
+    /** Null once it has run. */
+    Runnable then;
+
+    long sinceNanos;
+    int names;
+    int unanswered;
+  }
+
   private final int shard;
+  private final Loop loop;
   private final Ledger ledger;
   private final GroupLocator groups;
   private final PeerClient peers;
-  private final Map<Integer, Set<String>> askedByPartition = new HashMap<>();
+  private final Map<Integer, Map<String, List<Wait>>> askedByPartition = new HashMap<>();
+
+  /** Oldest first. */
+  private final SequencedSet<Wait> waits = new LinkedHashSet<>();
+
+  private int awaitedNames;
 
   /** Each name's shard, or 0 if it has none. The oldest answer is first. */
   private final SequencedMap<String, Integer> answers = new LinkedHashMap<>();
 
-  HomeProofs(int shard, Ledger ledger, GroupLocator groups, PeerClient peers) {
-    this.shard = shard;
+  HomeProofs(Machine.Parts parts, Ledger ledger, GroupLocator groups, PeerClient peers) {
+    this.shard = parts.group();
+    this.loop = parts.loop();
     this.ledger = ledger;
     this.groups = groups;
     this.peers = peers;
@@ -52,6 +83,63 @@ final class HomeProofs {
    */
   boolean needsNoProof(String object) {
     return groups.hasNoOtherGroups() || leadsHere(groups.generatedHome(object), object);
+  }
+
+  /** Whether the name belongs here, even if it has never been written. */
+  boolean isProved(String object) {
+    Integer home = answers.get(object);
+    return needsNoProof(object) || (home != null && leadsHere(home, object));
+  }
+
+  /** Whether a claim of this name can be neither admitted nor refused as yet. */
+  boolean lacksAnswer(String object) {
+    return !needsNoProof(object)
+        && !answers.containsKey(object)
+        && ledger.leases.keepCommitted(object).getSequence() == 0;
+  }
+
+  /**
+   * Asks about those of these names that are not proved. The task runs once all have been answered,
+   * or after a short time, unless the term ends first.
+   *
+   * @return false if there is nothing to wait for, or too much waits. The task then never runs
+   */
+  boolean tryToAwait(List<String> objects, Runnable then) {
+    if (awaitedNames >= MOST_AWAITED) {
+      return false;
+    }
+    var wait = new Wait();
+    wait.then = then;
+    for (String object : objects) {
+      List<Wait> others = isProved(object) ? null : ask(object);
+      if (others != null) {
+        others.removeIf(it -> it.then == null);
+        others.add(wait);
+        wait.unanswered++;
+      }
+    }
+    if (wait.unanswered > 0) {
+      wait.sinceNanos = loop.nanoTime();
+      wait.names = objects.size();
+      awaitedNames += wait.names;
+      waits.add(wait);
+    }
+    return wait.unanswered > 0;
+  }
+
+  void tick() {
+    while (!waits.isEmpty() && loop.nanoTime() - waits.getFirst().sinceNanos > PATIENCE_NANOS) {
+      end(waits.getFirst());
+    }
+  }
+
+  private void end(Wait wait) {
+    Runnable then = wait.then;
+    if (waits.remove(wait)) {
+      wait.then = null;
+      awaitedNames -= wait.names;
+      then.run();
+    }
   }
 
   /** Whether a claim of this name may be logged. If not, this sets about finding out. */
@@ -73,7 +161,7 @@ final class HomeProofs {
     }
     Integer home = answers.get(object);
     if (home == null) {
-      ask(object);
+      var _ = ask(object);
     }
     return home != null && leadsHere(home, object);
   }
@@ -100,6 +188,8 @@ final class HomeProofs {
   void leaderChanged() {
     askedByPartition.clear();
     answers.clear();
+    waits.clear();
+    awaitedNames = 0;
   }
 
   /**
@@ -117,22 +207,32 @@ final class HomeProofs {
     return answer.getHome() != 0 ? answer.getHome() : groups.generatedHome(object);
   }
 
-  private void ask(String object) {
+  /** Returns what waits for the answer, or null if the partition has too many open questions. */
+  private List<Wait> ask(String object) {
     int partition = groups.partitionOf(object);
-    Set<String> asked = askedByPartition.computeIfAbsent(partition, _ -> new HashSet<>());
-    if (asked.size() >= MOST_ASKED || !asked.add(object)) {
-      return;
+    Map<String, List<Wait>> asked =
+        askedByPartition.computeIfAbsent(partition, _ -> new HashMap<>());
+    if (asked.size() < MOST_ASKED && asked.putIfAbsent(object, new ArrayList<>(1)) == null) {
+      peers.ask(
+          partition,
+          questionAbout(object),
+          answer -> {
+            answered(object, homeIn(answer, object, groups), asked.remove(object));
+            return true;
+          });
     }
-    peers.ask(
-        partition,
-        questionAbout(object),
-        answer -> {
-          asked.remove(object);
-          answers.putLast(object, homeIn(answer, object, groups));
-          if (answers.size() > MOST_ANSWERS) {
-            answers.pollFirstEntry();
-          }
-          return true;
-        });
+    return asked.get(object);
+  }
+
+  private void answered(String object, int home, List<Wait> waiting) {
+    answers.putLast(object, home);
+    if (answers.size() > MOST_ANSWERS) {
+      answers.pollFirstEntry();
+    }
+    for (Wait wait : waiting) {
+      if (--wait.unanswered == 0) {
+        end(wait);
+      }
+    }
   }
 }

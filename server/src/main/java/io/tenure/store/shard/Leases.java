@@ -1,6 +1,7 @@
 package io.tenure.store.shard;
 
 import io.tenure.group.Records;
+import io.tenure.kv.Glimpse;
 import io.tenure.kv.Row;
 import io.tenure.kv.Table;
 import io.tenure.wire.Lease;
@@ -62,22 +63,45 @@ final class Leases {
 
   /** The same, for a lease that an entry will soon need. */
   Lease keepCommitted(String object) {
-    LeaseKey key = LeaseKey.of(object);
-    byte[] value = cache.get(key);
-    if (value == null) {
-      value = stored(key);
-      cache.put(key, value, 0, value.length);
-    }
-    return Records.parse(Lease.parser(), value);
+    return Records.parse(Lease.parser(), keepStored(object));
   }
 
-  /** Reading a row leaves it in the table's own cache. */
-  void fetchAhead(List<String> objects) {
-    List<byte[]> rows =
-        objects.stream().filter(it -> cache.get(LeaseKey.of(it)) == null).map(Rows::lease).toList();
-    if (!rows.isEmpty()) {
-      table.readAside(() -> rows.forEach(table::get));
+  /** The same in its stored form, which is empty if there is no lease. */
+  byte[] keepStored(String object) {
+    LeaseKey key = LeaseKey.of(object);
+    byte[] value = cache.get(key);
+    return value != null ? value : keep(key, table.get(rowOf(key)));
+  }
+
+  /** The same, for a caller who has it from a replica that had applied this index. */
+  byte[] keepStored(String object, byte[] known, long knownAtIndex) {
+    LeaseKey key = LeaseKey.of(object);
+    byte[] value = cache.get(key);
+    return value != null
+        ? value
+        : keep(key, table.get(rowOf(key), known.length == 0 ? null : known, knownAtIndex));
+  }
+
+  /** The same, or null if that would take a read of the table. */
+  byte[] storedIfCached(String object) {
+    return cache.get(LeaseKey.of(object));
+  }
+
+  /** The same, or null if that would take a read of the disk. */
+  byte[] keepStoredIfInMemory(String object) {
+    LeaseKey key = LeaseKey.of(object);
+    byte[] value = cache.get(key);
+    if (value != null) {
+      return value;
     }
+    Glimpse row = table.glimpse(rowOf(key));
+    return row.isKnown() ? keep(key, row.value()) : null;
+  }
+
+  private byte[] keep(LeaseKey key, byte[] row) {
+    byte[] value = Objects.requireNonNullElse(row, NONE);
+    cache.put(key, value, 0, value.length);
+    return value;
   }
 
   /** Reads the leases on another thread, as they are now or later. It may also never happen. */
@@ -87,7 +111,11 @@ final class Leases {
 
   /** Any thread may call this. */
   Lease readPastTheCache(String object) {
-    return Records.parse(Lease.parser(), table.get(Rows.lease(object)));
+    return Records.parse(Lease.parser(), readStoredPastTheCache(object));
+  }
+
+  byte[] readStoredPastTheCache(String object) {
+    return stored(LeaseKey.of(object));
   }
 
   /** An empty lease deletes the row. */
@@ -121,6 +149,10 @@ final class Leases {
   }
 
   private byte[] stored(LeaseKey key) {
-    return Objects.requireNonNullElse(table.get(Rows.lease(new Row(), key).copyOfKey()), NONE);
+    return Objects.requireNonNullElse(table.get(rowOf(key)), NONE);
+  }
+
+  private static byte[] rowOf(LeaseKey key) {
+    return Rows.lease(new Row(), key).copyOfKey();
   }
 }

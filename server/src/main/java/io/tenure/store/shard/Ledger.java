@@ -11,15 +11,10 @@ import io.tenure.wire.Operation;
 import io.tenure.wire.Operations.Step;
 import io.tenure.wire.Shares;
 import io.tenure.wire.TenancyRecord;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * The rules by which a shard takes or refuses a batch. This is the fence: whatever a host believes,
@@ -280,37 +275,15 @@ final class Ledger {
     return transfers.shown(leases.committed(object));
   }
 
-  /**
-   * Has the leases that a batch claims fetched from disk while it goes through the log.
-   *
-   * @param onAnothers takes each claimed object that another heir must give up first, and that
-   *     heir's host. It is called on any thread, or never
-   */
-  void prepare(long tenancy, List<Operation> claims, BiConsumer<String, String> onAnothers) {
-    List<String> claimed = new ArrayList<>(0);
-    List<String> inOthersShares = new ArrayList<>(0);
-    for (Operation claim : claims) {
-      TenancyRecord heir = heirs.heirOf(Shares.of(claim.getObject()));
-      boolean isAnothers = heir != null && heir.getId() != tenancy;
-      (isAnothers ? inOthersShares : claimed).add(claim.getObject());
+  /** The host of another tenancy that must give this object's share up before it can be claimed. */
+  Optional<String> heirInTheWay(String object, long claimant) {
+    TenancyRecord heir = heirs.heirOf(Shares.of(object));
+    if (heir == null || heir.getId() == claimant) {
+      return Optional.empty();
     }
-    leases.fetchAhead(claimed);
-    if (!inOthersShares.isEmpty()) {
-      findFree(inOthersShares, onAnothers);
-    }
-  }
-
-  private void findFree(List<String> objects, BiConsumer<String, String> onFree) {
-    Set<Long> alive =
-        tenancies.alive().stream().map(TenancyRecord::getId).collect(Collectors.toSet());
-    List<String> hosts = objects.stream().map(it -> heirs.heirOf(Shares.of(it)).getHost()).toList();
-    leases.readAside(
-        objects,
-        found ->
-            IntStream.range(0, found.size())
-                .filter(i -> !alive.contains(found.get(i).getTenancy()))
-                .filter(i -> !MoveRules.isBlocked(found.get(i)))
-                .forEach(i -> onFree.accept(objects.get(i), hosts.get(i))));
+    Lease lease = leases.keepCommitted(object);
+    boolean isFree = tenancies.find(lease.getTenancy()) == null && !MoveRules.isBlocked(lease);
+    return isFree ? Optional.of(heir.getHost()) : Optional.empty();
   }
 
   /** The lease as the tenancy's claim will leave it. Empty unless that claim is certain to win. */

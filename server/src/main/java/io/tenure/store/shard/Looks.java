@@ -1,7 +1,8 @@
 package io.tenure.store.shard;
 
+import io.tenure.group.Machine;
+import io.tenure.group.Records;
 import io.tenure.group.Scans;
-import io.tenure.loop.Loop;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.FoundKey;
@@ -16,17 +17,26 @@ import io.tenure.wire.Shares;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.TenancyRecord;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Answers an {@linkplain Heirs heir's} looks. A look brings all that a host needs to start many
  * objects: their leases, their state if that is small, and the results under the keys of the calls
  * that wait for them. It takes no log entry, so even a deposed leader may answer it.
  *
- * <p>The disk is read on another thread. The answer is then made on the loop, from one commit.
+ * <p>What memory lacks is read on another thread. The answer is then made on the loop, from one
+ * commit.
  */
-record Looks(Ledger ledger, UnusedNames unused, Reservations reservations, Scans scans, Loop loop) {
+record Looks(
+    Machine.Parts parts,
+    Ledger ledger,
+    UnusedNames unused,
+    HomeProofs homes,
+    Reservations reservations,
+    Scans scans) {
   /** A host sets no memory aside for a look, so it brings little for each object. */
   private static final int MOST_BYTES_PER_PART = 2 << 10;
 
@@ -38,7 +48,8 @@ record Looks(Ledger ledger, UnusedNames unused, Reservations reservations, Scans
           .build();
 
   /** The state was read after the lease, so it goes with it unless the lease has changed since. */
-  private record Fetched(Lease lease, Page state) {}
+  @SuppressWarnings("ArrayRecordComponent") // Never changed, and never compared.
+  private record Fetched(byte[] stored, Lease lease, Page state) {}
 
   static boolean isSound(Look look) {
     int size = look.getObjectsCount();
@@ -58,13 +69,40 @@ record Looks(Ledger ledger, UnusedNames unused, Reservations reservations, Scans
    */
   void answer(Address asker, Question question, Consumer<List<ClaimResult>> then) {
     Look look = question.getLook();
+    boolean waits =
+        look.getIsForNewNames()
+            && homes.tryToAwait(
+                look.getObjectsList().stream().map(Look.Wanted::getObject).toList(),
+                () -> read(asker, question, then));
+    if (!waits) {
+      read(asker, question, then);
+    }
+  }
+
+  private void read(Address asker, Question question, Consumer<List<ClaimResult>> then) {
+    Look look = question.getLook();
+    long index = parts.table().appliedIndex();
     List<Runnable> keyReads = new ArrayList<>(0);
+    List<Fetched> fetched = new ArrayList<>(look.getObjectsCount());
+    boolean needsDisk = false;
     for (Look.Wanted wanted : look.getObjectsList()) {
       for (String key : wanted.getKeysList()) {
         if (Keys.timeOf(key) == Keys.NO_TIME) {
           ledger.keys.readsBeforeFinding(wanted.getObject(), key).ifPresent(keyReads::add);
         }
       }
+      // The files' filters mostly show that a new name has no lease. An old one is seldom in
+      // memory.
+      byte[] stored =
+          look.getIsForNewNames()
+              ? ledger.leases.keepStoredIfInMemory(wanted.getObject())
+              : ledger.leases.storedIfCached(wanted.getObject());
+      fetched.add(stored == null ? null : withStateInLease(stored));
+      needsDisk |= stored == null || fetched.getLast().lease().getHasEagerRows();
+    }
+    if (!needsDisk && keyReads.isEmpty()) {
+      then.accept(inherited(look, fetched, index));
+      return;
     }
     scans.read(
         asker,
@@ -72,31 +110,41 @@ record Looks(Ledger ledger, UnusedNames unused, Reservations reservations, Scans
         question.toBuilder().setLook(Look.newBuilder().setTenancy(look.getTenancy())).build(),
         () -> {
           keyReads.forEach(Runnable::run);
-          return look.getObjectsList().stream().map(it -> fetch(it.getObject())).toList();
+          return IntStream.range(0, fetched.size())
+              .mapToObj(i -> complete(look.getObjects(i).getObject(), fetched.get(i)))
+              .toList();
         },
-        fetched -> loop.execute(() -> then.accept(inherited(look, fetched))));
+        whole -> parts.loop().execute(() -> then.accept(inherited(look, whole, index))));
   }
 
-  private Fetched fetch(String object) {
-    Lease lease = ledger.leases.readPastTheCache(object);
-    return new Fetched(
-        lease,
-        lease.getHasEagerRows()
-            ? ledger.contents.load(object, lease, EAGER_STATE)
-            : StateRows.inLease(lease));
+  private static Fetched withStateInLease(byte[] stored) {
+    Lease lease = Records.parse(Lease.parser(), stored);
+    return new Fetched(stored, lease, StateRows.inLease(lease));
   }
 
-  private List<ClaimResult> inherited(Look look, List<Fetched> fetched) {
+  /** Reads from the disk what memory lacked. That is everything if {@code known} is null. */
+  private Fetched complete(String object, Fetched known) {
+    Fetched start =
+        known != null ? known : withStateInLease(ledger.leases.readStoredPastTheCache(object));
+    Lease lease = start.lease();
+    return lease.getHasEagerRows()
+        ? new Fetched(start.stored(), lease, ledger.contents.load(object, lease, EAGER_STATE))
+        : start;
+  }
+
+  /** All that was fetched is as of the index, or newer. */
+  private List<ClaimResult> inherited(Look look, List<Fetched> fetched, long index) {
     TenancyRecord heir = ledger.tenancies.find(look.getTenancy());
     List<ClaimResult> inherited = new ArrayList<>(fetched.size());
     for (int i = 0; heir != null && i < fetched.size(); i++) {
       Look.Wanted wanted = look.getObjects(i);
       String object = wanted.getObject();
-      Lease lease = ledger.leases.keepCommitted(object);
+      byte[] stored = fetched.get(i).stored();
+      Lease lease = fetched.get(i).lease();
       Page state = fetched.get(i).state();
       if (ledger.shares.isGone(object)) {
         inherited.add(ledger.describe(object).build());
-      } else if (lease.equals(fetched.get(i).lease())
+      } else if (Arrays.equals(stored, ledger.leases.keepStored(object, stored, index))
           && !reservations.holdsBack(object, heir)
           && unused.admitsLook(object, lease)) {
         ledger

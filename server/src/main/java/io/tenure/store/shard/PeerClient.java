@@ -90,7 +90,10 @@ final class PeerClient {
   long ask(int group, Question.Builder question, Predicate<Answer> accept) {
     var asked = new Open();
     asked.group = group;
-    question.setDeploymentMark(DeploymentMark.storedIn(parts.table()));
+    if (!question.hasConfirmMap()) {
+      // The directory has no use for it, and is asked about every new name.
+      question.setDeploymentMark(DeploymentMark.storedIn(parts.table()));
+    }
     asked.question = question.setId(++nextId).build();
     asked.accept = accept;
     asked.firstSentNanos = parts.loop().nanoTime();

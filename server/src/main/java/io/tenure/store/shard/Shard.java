@@ -64,6 +64,7 @@ public final class Shard implements Machine {
   private final Moves moves;
   private final Transfers transfers;
   private final HomeProofs homes;
+  private final HeldBatches held;
   private final UnusedNames unused;
   private final Looks looks;
   private final TenancyAdmission admission;
@@ -104,9 +105,10 @@ public final class Shard implements Machine {
     this.alarms = new AlarmScheduler(parts, ledger, hosts, groups::holdsAlarms);
     this.backups = new BackupRequests(parts, leadership, ledger, batcher);
     this.moves = new Moves(parts, leadership, ledger, batcher, groups, backups::holdsMessages);
-    this.homes = new HomeProofs(parts.group(), ledger, groups, moves.peers);
+    this.homes = new HomeProofs(parts, ledger, groups, moves.peers);
+    this.held = new HeldBatches(homes, this::submit);
     this.unused = new UnusedNames(parts, leadership, ledger, batcher, homes, moves.audit);
-    this.looks = new Looks(ledger, unused, reservations, new Scans(parts), loop);
+    this.looks = new Looks(parts, ledger, unused, homes, reservations, new Scans(parts));
     this.transfers =
         new Transfers(parts, leadership, batcher, moves, unused.trials, backups::holdsMessages);
     this.admission = new TenancyAdmission(ledger.tenancies, loop);
@@ -194,7 +196,7 @@ public final class Shard implements Machine {
       report(host.node(), batch, List.of(), Verdict.FENCED);
     } else if (verdict.isPresent()) {
       report(host.node(), batch, UnusedNames.awaitedClaims(steps, List.of()), verdict.get());
-    } else {
+    } else if (!held.holds(host, batch, steps)) {
       long lastApplied = ledger.tenancies.lastBatchOf(batch.getTenancy());
       // Checking claims reads their leases, which is wasted on a batch that will not be logged.
       Command.Builder command =
@@ -204,20 +206,21 @@ public final class Shard implements Machine {
       switch (batcher.offer(
           command, steps.size() - command.getDeferredClaimsCount(), lastApplied)) {
         // An heir that is asked now has made way by the time that the claim is repeated.
-        case LOGGED -> prepareClaims(command, steps);
+        case LOGGED -> askHeirsToMakeWay(command, steps);
         case LOGGED_BEFORE -> {}
         case FOLLOWS_GAP -> report(host.node(), batch, List.of(), Verdict.GAP);
       }
     }
   }
 
-  private void prepareClaims(Command.Builder logged, List<Step> sent) {
+  private void askHeirsToMakeWay(Command.Builder logged, List<Step> sent) {
     List<Step> steps =
         logged.getDeferredClaimsCount() == 0 ? sent : Operations.of(logged.getBatch());
-    ledger.prepare(
-        logged.getBatch().getTenancy(),
-        UnusedNames.awaitedClaims(steps, List.of()),
-        this::askHeirToMakeWay);
+    for (Operation claim : UnusedNames.awaitedClaims(steps, List.of())) {
+      ledger
+          .heirInTheWay(claim.getObject(), logged.getBatch().getTenancy())
+          .ifPresent(heir -> askHeirToMakeWay(claim.getObject(), heir));
+    }
   }
 
   /** The asker names the index of all that it knows to be applied, so no answer misses that. */
@@ -349,6 +352,7 @@ public final class Shard implements Machine {
         case BATCH -> {
           Batch batch = OldCommits.upgraded(command.getBatch());
           List<Step> steps = Operations.of(batch);
+          KnownLeases.takeFrom(command, steps, ledger.leases);
           Verdict verdict = ledger.apply(batch, steps);
           if (verdict == Verdict.GAP) {
             batcher.forget(batch.getTenancy());
@@ -449,7 +453,6 @@ public final class Shard implements Machine {
     return outcome;
   }
 
-  /** Any thread may call this. */
   private void askHeirToMakeWay(String object, String heir) {
     contest(heir, Contested.newBuilder().setObject(object).setIsShare(true));
   }
@@ -466,6 +469,7 @@ public final class Shard implements Machine {
     moves.leaderChanged();
     transfers.leaderChanged();
     homes.leaderChanged();
+    held.leaderChanged();
     survey.leaderChanged();
     if (leadership.leads()) {
       expiry.startGraceForLiving(ledger.tenancies.alive(), loop.nanoTime());
@@ -494,6 +498,7 @@ public final class Shard implements Machine {
       warnOfSlowCommits();
       alarms.tick();
       moves.tick();
+      homes.tick();
       transfers.tick();
       survey.tick(backups.holdsSnapshot());
     }

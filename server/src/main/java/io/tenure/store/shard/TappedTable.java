@@ -1,6 +1,7 @@
 package io.tenure.store.shard;
 
 import com.google.protobuf.ByteString;
+import io.tenure.kv.Glimpse;
 import io.tenure.kv.Row;
 import io.tenure.kv.Snapshot;
 import io.tenure.kv.Table;
@@ -116,13 +117,13 @@ final class TappedTable implements Table {
   }
 
   @Override
-  public boolean isKnownToLack(byte[] key) {
-    return table.isKnownToLack(key);
+  public byte[] get(byte[] key, byte[] known, long knownAtIndex) {
+    return table.get(key, known, knownAtIndex);
   }
 
   @Override
-  public boolean hasInMemory(byte[] key) {
-    return table.hasInMemory(key);
+  public Glimpse glimpse(byte[] key) {
+    return table.glimpse(key);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.tenure.store.shard;
 
 import io.tenure.group.Leadership;
 import io.tenure.group.Machine;
+import io.tenure.kv.Table;
 import io.tenure.store.trial.TrialLeases;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
@@ -33,6 +34,7 @@ final class UnusedNames {
   private final HomeProofs homes;
   private final HomeAudit audit;
   private final Outbox outbox;
+  private final Table table;
 
   UnusedNames(
       Machine.Parts parts,
@@ -45,6 +47,7 @@ final class UnusedNames {
     this.homes = homes;
     this.outbox = parts.outbox();
     this.shard = parts.group();
+    this.table = parts.table();
     this.leadership = leadership;
     this.ledger = ledger;
     this.trials =
@@ -86,11 +89,11 @@ final class UnusedNames {
     return false;
   }
 
-  /** Whether a claim of this name would be logged at once, so that its heir may count on it. */
+  /** Whether every leader will log a claim of this name, so that its heir may count on it. */
   boolean admitsLook(String object, Lease lease) {
     return lease.getSequence() > 0
         ? !audit.holdsBack(object)
-        : !mustWait(object) && homes.needsNoProof(object);
+        : !mustWait(object) && homes.isProved(object);
   }
 
   void sayWhetherInUse(String object, Address asker, long question) {
@@ -117,6 +120,9 @@ final class UnusedNames {
     for (Step step : steps) {
       Operation operation = step.other();
       String object = operation.getObject();
+      if (operation.hasClaim()) {
+        var _ = ledger.leases.keepStored(object); // It is needed several times from here on.
+      }
       boolean isPutOff =
           operation.getClaim().getInheritedEpoch() != 0
               // No honest heir's claim is, since its look has passed the same check.
@@ -132,6 +138,7 @@ final class UnusedNames {
         kept.add(step);
       }
     }
+    KnownLeases.addTo(command, kept, ledger.leases, table.appliedIndex());
     if (kept.size() == steps.size()) {
       return command.setBatch(batch);
     }

@@ -1,5 +1,7 @@
 package io.tenure.store.directory;
 
+import io.tenure.wire.Answer;
+import com.google.protobuf.Message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -17,9 +19,10 @@ class PartitionTest {
 
   private final ManualLoop loop = new ManualLoop();
   private final List<ByteString> proposed = new ArrayList<>();
+  private final List<Message> sent = new ArrayList<>();
   private final Partition partition =
       new Partition(
-          new Machine.Parts(1, "store", new MemoryTable(), proposed::add, loop, (_, _) -> {}),
+          new Machine.Parts(1, "store", new MemoryTable(), proposed::add, loop, (_, it) -> sent.add(it)),
           group -> group == SHARD);
 
   @Test
@@ -32,6 +35,39 @@ class PartitionTest {
 
     create("counter/x", SHARD);
     assertThat(proposed).hasSize(1);
+  }
+
+  @Test
+  void aNameIsAskedAboutWhileItsHomeIsInTheLog_thatEntryAnswersBoth() {
+    partition.leaderChanged("store", 1);
+    create("counter/x", SHARD);
+    confirm("counter/x");
+
+    assertThat(proposed).hasSize(1);
+    partition.apply(1, proposed.getFirst());
+    assertThat(sent).extracting(it -> ((Answer) it).getHome()).containsExactly(SHARD, SHARD);
+  }
+
+  /** Only an entry that follows the question could confirm a miss. */
+  @Test
+  void thatEntryIsDropped_bothAreDeclined() {
+    partition.leaderChanged("store", 1);
+    create("counter/x", SHARD);
+    create("counter/y", SHARD);
+    confirm("counter/x");
+
+    partition.apply(1, proposed.getLast());
+
+    assertThat(sent)
+        .extracting(it -> ((Answer) it).hasDeclined())
+        .containsExactly(true, true, false);
+  }
+
+  private void confirm(String object) {
+    Question.Builder question = Question.newBuilder().setObject(object);
+    question.setConfirmHome(Question.Plain.getDefaultInstance());
+    partition.receive(Address.host("host"), question.build());
+    loop.runFor(20);
   }
 
   private void create(String object, int shard) {

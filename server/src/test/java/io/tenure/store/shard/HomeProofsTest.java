@@ -48,7 +48,7 @@ class HomeProofsTest {
     var table = new MemoryTable();
     var parts = new Machine.Parts(SHARD, "store", table, _ -> {}, new ManualLoop(), (_, _) -> {});
     var ledger = new Ledger(table, 1, () -> 1 << 20);
-    var proofs = new HomeProofs(SHARD, ledger, GROUPS, new PeerClient(parts, GROUPS, () -> true));
+    var proofs = new HomeProofs(parts, ledger, GROUPS, new PeerClient(parts, GROUPS, () -> true));
 
     IntConsumer takeAllFrom =
         source ->
@@ -72,7 +72,7 @@ class HomeProofsTest {
         new Machine.Parts(
             SHARD, "store", table, _ -> {}, new ManualLoop(), (_, it) -> sent.add((Question) it));
     var peers = new PeerClient(parts, GROUPS, () -> true);
-    var proofs = new HomeProofs(SHARD, new Ledger(table, 1, () -> 1 << 20), GROUPS, peers);
+    var proofs = new HomeProofs(parts, new Ledger(table, 1, () -> 1 << 20), GROUPS, peers);
 
     for (int i = 0; i < 5000; i++) {
       proofs.admitsClaim("a/" + i);
