@@ -1,8 +1,5 @@
 package io.tenure.simulation;
 
-import io.tenure.wire.Question;
-import io.tenure.wire.Batch;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -11,8 +8,11 @@ import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
 import io.tenure.host.Host;
+import io.tenure.wire.Batch;
+import io.tenure.wire.Question;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

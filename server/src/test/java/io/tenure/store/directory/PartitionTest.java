@@ -1,14 +1,14 @@
 package io.tenure.store.directory;
 
-import io.tenure.wire.Answer;
-import com.google.protobuf.Message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import io.tenure.group.Machine;
 import io.tenure.kv.MemoryTable;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Address;
+import io.tenure.wire.Answer;
 import io.tenure.wire.Question;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +22,8 @@ class PartitionTest {
   private final List<Message> sent = new ArrayList<>();
   private final Partition partition =
       new Partition(
-          new Machine.Parts(1, "store", new MemoryTable(), proposed::add, loop, (_, it) -> sent.add(it)),
+          new Machine.Parts(
+              1, "store", new MemoryTable(), proposed::add, loop, (_, it) -> sent.add(it)),
           group -> group == SHARD);
 
   @Test
