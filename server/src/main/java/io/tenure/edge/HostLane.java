@@ -1,5 +1,8 @@
 package io.tenure.edge;
 
+import java.util.List;
+import io.tenure.telemetry.Tracing;
+import io.tenure.wire.CallerInfo;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.Message;
@@ -39,13 +42,7 @@ public final class HostLane implements CallRouter, Receiver {
     long startedNanos = context.nanoTime();
     var invocation =
         new Invocation(
-            call.getObject(),
-            call.getMethod(),
-            call.getArguments(),
-            false,
-            call.getKey(),
-            "",
-            call.getQuorum());
+            call.body(), false, "", call.getQuorum(), CallerInfo.getDefaultInstance(), Tracing.UNTRACED, List.of(), "");
     RoutedCall.Arrival arrival =
         (result, reply, _) ->
             context.loop().execute(() -> then.accept(reply != null ? reply : unanswered(result)));
@@ -58,7 +55,7 @@ public final class HostLane implements CallRouter, Receiver {
           long spentMillis = NANOSECONDS.toMillis(context.nanoTime() - startedNanos);
           int leftMillis = (int) (call.getTimeLeftMillis() - spentMillis);
           // The key is the host's own choice, even if it is empty: a message needs none.
-          attempt.setOrigin(call.getOrigin()).setKey(call.getKey()).clearEdgeKey();
+          attempt.setOrigin(call.getOrigin()).setBody(call.body()).setEdgeKey(false);
           attempt.setRivalKey(call.getRivalKey()).setMarkerKey(call.getMarkerKey());
           attempt.setTimeLeftMillis(Math.min(leftMillis, attempt.getTimeLeftMillis()));
           if (call.hasTrace()) {

@@ -1,5 +1,6 @@
 package io.tenure.edge;
 
+import io.tenure.wire.CallBody;
 import com.google.protobuf.ByteString;
 import io.opentelemetry.api.trace.Span;
 import io.tenure.telemetry.Tracing;
@@ -10,9 +11,8 @@ import java.util.List;
 /**
  * What a client asks of an object.
  *
- * @param object "type/name"
+ * @param body its key is the client's, or empty
  * @param fromQuery it came as a GET, so it may not write and every argument is a string
- * @param key the client's idempotency key, or empty
  * @param home the region for the object if it is new, or empty for the edge's own
  * @param quorum a read is to be confirmed by storage instead of by the lease
  * @param caller the default instance if the edge asks for no tokens. Reads share one call only if
@@ -23,17 +23,33 @@ import java.util.List;
  * @param bytesArgument the name of the argument that came as plain bytes, or empty
  */
 public record Invocation(
-    String object,
-    String method,
-    ByteString arguments,
+    CallBody body,
     boolean fromQuery,
-    String key,
     String home,
     boolean quorum,
     CallerInfo caller,
     Span span,
     List<String> strings,
     String bytesArgument) {
+
+  public Invocation(CallBody body, boolean fromQuery) {
+    this(body, fromQuery, "", false, CallerInfo.getDefaultInstance(), Tracing.UNTRACED, List.of(), "");
+  }
+
+  public Invocation(
+      String object,
+      String method,
+      ByteString arguments,
+      boolean fromQuery,
+      String key,
+      String home,
+      boolean quorum,
+      CallerInfo caller,
+      Span span,
+      List<String> strings,
+      String bytesArgument) {
+    this(CallBody.of(object, method, key, arguments), fromQuery, home, quorum, caller, span, strings, bytesArgument);
+  }
 
   public Invocation(
       String object,
@@ -91,7 +107,7 @@ public record Invocation(
   /** The same call, made by this caller. */
   public Invocation by(CallerInfo who) {
     return new Invocation(
-        object, method, arguments, fromQuery, key, home, quorum, who, span, strings, bytesArgument);
+        body, fromQuery, home, quorum, who, span, strings, bytesArgument);
   }
 
   /** The same call, whose argument of this name came as plain bytes. The name may be null. */
@@ -99,14 +115,31 @@ public record Invocation(
     return name == null
         ? this
         : new Invocation(
-            object, method, arguments, fromQuery, key, home, quorum, caller, span, strings, name);
+            body, fromQuery, home, quorum, caller, span, strings, name);
+  }
+
+  /** "type/name". */
+  public String object() {
+    return body.object();
+  }
+
+  public String method() {
+    return body.method();
+  }
+
+  public String key() {
+    return body.key();
+  }
+
+  public ByteString arguments() {
+    return body.arguments();
   }
 
   public boolean isReadersJoin() {
-    return method.isEmpty() && caller.getReadOnly();
+    return !body.hasMethod() && caller.getReadOnly();
   }
 
   public boolean mayWrite() {
-    return !fromQuery && !method.isEmpty();
+    return !fromQuery && body.hasMethod();
   }
 }

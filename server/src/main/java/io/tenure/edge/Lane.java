@@ -90,6 +90,11 @@ public final class Lane implements Receiver {
     admit(client, invocation, CallSpans.endingAfter(invocation, answer));
   }
 
+  /** The same, for an answer that carries this tag. */
+  public void call(Client client, Invocation invocation, Answerable to, long tag) {
+    call(client, invocation, result -> to.answer(tag, result));
+  }
+
   private void admit(Client client, Invocation invocation, Consumer<Result> then) {
     Consumer<Result> admitted =
         calls.letIn(client, invocation.object(), invocation.mayWrite(), then);

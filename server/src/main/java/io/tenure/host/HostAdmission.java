@@ -172,7 +172,7 @@ final class HostAdmission {
   /** An honest call is little more than its arguments, but a forged one may be large anywhere. */
   private static long bytesOf(Call call) {
     int texts = call.getOrigin().getWaitingCount() + call.getOrigin().getReleasedAnswersCount();
-    return call.getSerializedSize() + (long) texts * TEXT_OVERHEAD_BYTES;
+    return call.recordBytes() + (long) texts * TEXT_OVERHEAD_BYTES;
   }
 
   void finish(Address edge, Call call, Reply.Builder reply) {

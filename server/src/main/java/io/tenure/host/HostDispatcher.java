@@ -28,7 +28,7 @@ public record HostDispatcher(List<? extends Receiver> hosts, ResultRouter result
   @Override
   public void receive(Address from, Message message) {
     switch (message) {
-      case Call call -> hostOf(call.getObject()).receive(from, message);
+      case Call call -> hostOfShare(call.body().share()).receive(from, message);
       case ClaimAhead claim -> hostOf(claim.getObject()).receive(from, message);
       case Contested contested -> hostOf(contested.getObject()).receive(from, message);
       case WakeUp wakeUp -> hostOf(wakeUp.getObject()).receive(from, message);
@@ -46,7 +46,7 @@ public record HostDispatcher(List<? extends Receiver> hosts, ResultRouter result
 
   @Override
   public Receiver receiverOf(Message message) {
-    return message instanceof Call call ? hostOf(call.getObject()) : this;
+    return message instanceof Call call ? hostOfShare(call.body().share()) : this;
   }
 
   private void tellAll(Address from, Message message) {

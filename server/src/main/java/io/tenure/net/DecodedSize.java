@@ -1,5 +1,7 @@
 package io.tenure.net;
 
+import io.tenure.wire.CallFields;
+import io.tenure.wire.FlatMessage;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
@@ -32,6 +34,10 @@ final class DecodedSize {
   private DecodedSize() {}
 
   static long of(Message message) {
+    if (message instanceof FlatMessage flat) {
+      Message rare = flat.rareOrNull();
+      return flat.heapBytes() + (rare == null ? 0 : of(rare));
+    }
     int encodedBytes = message.getSerializedSize();
     boolean hasFewFields = encodedBytes - payloadBytes(message) <= UNCOUNTED_BYTES;
     return encodedBytes + (hasFewFields ? 0 : OBJECT_BYTES * objectsIn(message));
@@ -40,8 +46,7 @@ final class DecodedSize {
   /** The size of the fields that make an honest message large. Each is a single array. */
   private static int payloadBytes(Message message) {
     return switch (message) {
-      case Call call -> call.getArguments().size();
-      case Reply reply -> reply.getValue().size();
+      case CallFields rare -> rare.getCaller().getClaims().size();
       case Events events when events.getDataCount() > 0 -> events.getData(0).size();
       case BatchResult result ->
           result.getShares().size()

@@ -1,5 +1,8 @@
 package io.tenure.net;
 
+import io.tenure.wire.FlatMessage;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Call;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Descriptors.Descriptor;
@@ -31,7 +34,7 @@ record Frame(int to, int from, Message message) {
   static {
     for (FieldDescriptor field : FrameKinds.getDescriptor().getFields()) {
       Message example =
-          FrameKinds.newBuilder().newBuilderForField(field).getDefaultInstanceForType();
+          FlatMessage.of(FrameKinds.newBuilder().newBuilderForField(field).build());
       KINDS.put(example.getClass(), field.getNumber());
       PARSERS[field.getNumber()] = example.getParserForType();
       TYPES[field.getNumber()] = field.getMessageType();
@@ -44,16 +47,24 @@ record Frame(int to, int from, Message message) {
   }
 
   int size() {
-    return HEADER_BYTES + message.getSerializedSize();
+    return HEADER_BYTES + bodyBytes();
+  }
+
+  private int bodyBytes() {
+    return message instanceof FlatMessage flat ? flat.recordBytes() : message.getSerializedSize();
   }
 
   void writeTo(ByteBuf out) {
-    int length = message.getSerializedSize();
+    int length = bodyBytes();
     out.ensureWritable(HEADER_BYTES + length);
     out.writeInt(length).writeByte(KINDS.get(message.getClass())).writeInt(to).writeInt(from);
     try {
       var body = CodedOutputStream.newInstance(out.nioBuffer(out.writerIndex(), length));
-      message.writeTo(body);
+      if (message instanceof FlatMessage flat) {
+        flat.writeRecord(body);
+      } else {
+        message.writeTo(body);
+      }
       body.flush();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -80,12 +91,20 @@ record Frame(int to, int from, Message message) {
       throw new CorruptedFrameException("a frame of unknown kind " + kind);
     }
     try {
-      ByteBuffer bytes = in.readSlice(length).nioBuffer();
-      FieldCount.check(bytes, TYPES[kind]);
-      var body = CodedInputStream.newInstance(bytes);
-      return new Frame(to, from, (Message) PARSERS[kind].parseFrom(body));
+      return new Frame(to, from, parse(kind, in.readSlice(length).nioBuffer()));
     } catch (IOException e) {
       throw new CorruptedFrameException("a malformed frame of kind " + kind, e);
     }
+  }
+
+  private static Message parse(int kind, ByteBuffer body) throws IOException {
+    return switch (kind) {
+      case FrameKinds.CALL_FIELD_NUMBER -> Call.readRecord(body);
+      case FrameKinds.REPLY_FIELD_NUMBER -> Reply.readRecord(body);
+      default -> {
+        FieldCount.check(body, TYPES[kind]);
+        yield (Message) PARSERS[kind].parseFrom(CodedInputStream.newInstance(body));
+      }
+    };
   }
 }

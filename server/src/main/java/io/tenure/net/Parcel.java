@@ -44,12 +44,6 @@ final class Parcel {
   }
 
   private static long payloadBytes(Message message) {
-    if (message instanceof Call call && !call.hasOrigin() && call.getStringArgumentsCount() == 0) {
-      return (long) call.getArguments().size() + call.getCaller().getClaims().size();
-    }
-    if (message instanceof Reply reply && !reply.hasProgress() && !reply.getSubscribed()) {
-      return reply.getValue().size();
-    }
     if (message instanceof Events it && it.getDataCount() == 1 && it.getDirectCount() == 0) {
       return it.getData(0).size();
     }

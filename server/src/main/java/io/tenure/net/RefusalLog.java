@@ -37,7 +37,7 @@ final class RefusalLog {
     tally.refusedMessages.incrementAndGet();
     warn(
         "Dropping a %s from %s, whose certificate does not allow it"
-            .formatted(message.getDescriptorForType().getName(), sender));
+            .formatted(message.getClass().getSimpleName(), sender));
   }
 
   private void warn(String line) {

@@ -70,22 +70,27 @@ public final class CallerKeys {
         .build();
   }
 
-  /**
-   * Gives a call, which has its method, the keys for its client's key. The subject is empty if
-   * there are no tokens.
-   */
+  /** Gives a call, which has its method, the keys for its client's key. */
   public static void assign(Call.Builder call, CallerInfo caller, String key) {
-    if (Methods.isOperators(call.getMethod())) {
-      call.setKey(key).setMarkerKey(operatorsMarker(key));
+    assign(call.setKey(key), caller);
+  }
+
+  /** The same for a call that has the client's key so far. Without tokens there is no subject. */
+  public static void assign(Call.Builder call, CallerInfo caller) {
+    CallBody asked = call.body();
+    if (asked.isBuiltIn() && Methods.isOperators(asked.method())) {
+      call.setMarkerKey(operatorsMarker(asked.key()));
     } else if (!caller.getKeyOwner().isEmpty()) {
-      assignWithoutScope(call, caller, key);
-    } else if (caller.getSubject().isEmpty() && call.getMethod().equals(Methods.WEB_WRITE)) {
-      call.setKey(key).setRivalKey(scoped("", key)).setMarkerKey(scoped(STRANGER, key));
-    } else if (caller.getSubject().isEmpty()) {
-      // With no token at all, this is the marker.
-      call.setKey(key).setRivalKey(scoped(caller.getUnverifiedSubject(), key));
+      assignWithoutScope(call, caller, asked.key());
+    } else if (!caller.getSubject().isEmpty()) {
+      String key = asked.key();
+      call.setKey(scoped(caller.getSubject(), key)).setRivalKey(key).setMarkerKey(asked.marker());
+    } else if (asked.isBuiltIn() && asked.method().equals(Methods.WEB_WRITE)) {
+      call.setIsRivalTheMarker(true).setMarkerKey(scoped(STRANGER, asked.key()));
+    } else if (caller.getUnverifiedSubject().isEmpty()) {
+      call.setIsRivalTheMarker(true);
     } else {
-      call.setKey(scoped(caller.getSubject(), key)).setRivalKey(key).setMarkerKey(scoped("", key));
+      call.setRivalKey(scoped(caller.getUnverifiedSubject(), asked.key()));
     }
   }
 

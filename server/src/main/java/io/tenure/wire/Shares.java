@@ -21,7 +21,11 @@ public final class Shares {
 
   /** The language defines a string's hash code, and the string remembers it. */
   public static int of(String object) {
-    return Math.floorMod(Hashes.mix(object.hashCode()), COUNT);
+    return ofHash(object.hashCode());
+  }
+
+  public static int ofHash(int nameHash) {
+    return Math.floorMod(Hashes.mix(nameHash), COUNT);
   }
 
   /** A share goes to one of a host's loops as a whole, so that one tenancy can be its heir. */

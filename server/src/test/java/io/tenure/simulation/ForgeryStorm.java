@@ -1,5 +1,6 @@
 package io.tenure.simulation;
 
+import io.tenure.wire.FlatMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -182,7 +183,7 @@ final class ForgeryStorm {
 
   private Message anyKindOfMessage() {
     FrameKinds.Builder kinds = FrameKinds.newBuilder();
-    return kinds.newBuilderForField(world.pick(FrameKinds.getDescriptor().getFields())).build();
+    return FlatMessage.of(kinds.newBuilderForField(world.pick(FrameKinds.getDescriptor().getFields())).build());
   }
 
   /** To any mailbox at all. */

@@ -1,5 +1,8 @@
 package io.tenure.edge.rooms;
 
+import java.util.List;
+import io.tenure.edge.Answerable;
+import io.tenure.wire.CallBody;
 import com.google.protobuf.ByteString;
 import io.opentelemetry.api.trace.Span;
 import io.tenure.edge.Client;
@@ -90,7 +93,19 @@ public final class RoomMember {
     call(method, arguments, /* bytesArgument= */ null, key, caller, /* traceparent= */ null, then);
   }
 
+  /** The writer has all but the object. The answer carries the tag. */
+  public void call(CallBody.Writer asked, Answerable to, long tag) {
+    call(asked, /* bytesArgument= */ null, CallerInfo.getDefaultInstance(), /* traceparent= */ null, to, tag);
+  }
+
   /** The W3C {@code traceparent} is null if the client gave none, as is {@code bytesArgument}. */
+  public void call(CallBody.Writer asked, String bytesArgument, CallerInfo caller, String traceparent, Answerable to, long tag) {
+    Span span = room.calls.tracing().startAtEdge(traceparent, null);
+    CallBody body = asked.object(room.object).toBody();
+    var invocation = new Invocation(body, false, "", false, caller, span, List.of(), bytesArgument == null ? "" : bytesArgument);
+    room.calls.call(this, invocation, result -> to.answer(tag, result));
+  }
+
   public void call(
       String method,
       ByteString arguments,
@@ -99,12 +114,8 @@ public final class RoomMember {
       CallerInfo caller,
       String traceparent,
       Consumer<Result> then) {
-    Span span = room.calls.tracing().startAtEdge(traceparent, null);
-    room.calls.call(
-        this,
-        new Invocation(room.object, method, arguments, false, key, "", false, caller, span)
-            .withBytesIn(bytesArgument),
-        then);
+    var asked = new CallBody.Writer().method(method).key(key).arguments(arguments);
+    call(asked, bytesArgument, caller, traceparent, Answerable.of(then), 0);
   }
 
   /** Whether some of its calls wait for admission. Any later ones will wait behind them. */

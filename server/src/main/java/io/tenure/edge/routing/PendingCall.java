@@ -1,5 +1,6 @@
 package io.tenure.edge.routing;
 
+import io.tenure.wire.CallBody;
 import com.google.protobuf.ByteString;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
@@ -31,7 +32,7 @@ public abstract class PendingCall {
 
   private final OpenCalls calls;
   private final boolean isEdgeKey;
-  private String key;
+  private CallBody body;
   private boolean hasUnknownAttempt;
   private boolean finished;
   private int lastShard;
@@ -41,8 +42,8 @@ public abstract class PendingCall {
     this.calls = calls;
     this.heldBytes = invocation.arguments().size();
     this.startedNanos = calls.nanoTime();
-    this.isEdgeKey = invocation.key().isEmpty() && invocation.mayWrite();
-    this.key = isEdgeKey ? calls.keys.next() : invocation.key();
+    this.isEdgeKey = !invocation.body().hasKey() && invocation.mayWrite();
+    this.body = isEdgeKey ? invocation.body().withKey(calls.keys.next()) : invocation.body();
   }
 
   /** Takes the one and only answer. The reply is null if no host gave one. */
@@ -56,25 +57,23 @@ public abstract class PendingCall {
     lastShard = shard;
     long nowNanos = calls.nanoTime();
     Call.Builder call = Call.newBuilder().setSentNanos(nowNanos).setClockId(calls.clockId);
-    call.setMethod(invocation.method());
+    call.setBody(body);
     if (!invocation.caller().getSubject().isEmpty()) {
       call.setCaller(invocation.caller());
     }
-    if (isEdgeKey || key.isEmpty()) {
-      call.setKey(key);
-    } else {
-      CallerKeys.assign(call, invocation.caller(), key);
+    if (!isEdgeKey && body.hasKey()) {
+      CallerKeys.assign(call, invocation.caller());
+    }
+    if (!invocation.bytesArgument().isEmpty()) {
+      call.setBytesArgument(invocation.bytesArgument());
     }
     if (!invocation.strings().isEmpty()) {
       // Even an empty list would give the call a list of its own.
       call.addAllStringArguments(invocation.strings());
     }
     CallSpans.attempt(invocation, call, shard);
-    return call.setObject(invocation.object())
-        .setShard(shard)
-        .setArguments(invocation.arguments())
+    return call.setShard(shard)
         .setFromQuery(invocation.fromQuery())
-        .setBytesArgument(invocation.bytesArgument())
         .setEdgeKey(isEdgeKey)
         .setQuorum(invocation.quorum())
         .setPriority(priority)
@@ -101,7 +100,7 @@ public abstract class PendingCall {
       return false;
     }
     calls.keys.catchUpWith(reply.getKeyClockMillis());
-    key = calls.keys.next();
+    body = body.withKey(calls.keys.next());
     return true;
   }
 

@@ -55,7 +55,7 @@ public final class KeyLookup implements Consumer<Answer> {
 
   static boolean isUnanswered(KeyedRequest request) {
     return request.storedKeys().own == null
-        || (request.storedKeys().rival == null && !request.call.getRivalKey().isEmpty())
+        || (request.storedKeys().rival == null && request.call.hasRivalKey())
         || (request.storedKeys().twin == null && !request.call.getTwinKey().isEmpty())
         || (request.usualSpelling != null && request.usualSpelling.isUnanswered());
   }

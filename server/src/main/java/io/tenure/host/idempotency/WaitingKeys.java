@@ -57,6 +57,6 @@ public final class WaitingKeys {
   }
 
   private static boolean hasRival(KeyedRequest request) {
-    return !request.call.getRivalKey().isEmpty();
+    return request.call.hasRivalKey();
   }
 }

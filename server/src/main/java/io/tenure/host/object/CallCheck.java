@@ -1,5 +1,6 @@
 package io.tenure.host.object;
 
+import io.tenure.wire.CallBody;
 import io.tenure.cluster.Layout;
 import io.tenure.host.code.UnknownType;
 import io.tenure.host.reply.Replies;
@@ -24,13 +25,14 @@ public final class CallCheck {
 
   /** The answer to a call that cannot be taken, or null. */
   public static Reply.Builder refusalOf(Call call, Layout layout) {
-    if (!Lengths.fits(call.getObject())
-        || !Lengths.fits(call.getKey())
+    CallBody body = call.body();
+    if (!Lengths.fits(body.text(), 0, body.methodAt())
+        || !Lengths.fits(body.text(), body.keyAt(), body.text().length)
         || !Lengths.fits(call.getOrigin().getObject())
         || !Lengths.fits(call.getOrigin().getTransaction().getId().getRoot())) {
       return Replies.error(Status.BAD_REQUEST, "a name or a key is too long");
     }
-    if (!fitsKey(call.getRivalKey(), call)
+    if ((!call.getIsRivalTheMarker() && !fitsKey(call.getRivalKey(), call))
         || !fitsKey(call.getMarkerKey(), call)
         || !fitsKey(call.getTwinKey(), call)) {
       return Replies.error(Status.BAD_REQUEST, "the forms of the key do not belong together");

@@ -134,7 +134,7 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
   private void lookUpKey(Request request, BooleanSupplier isWanted) {
     tenancy.shared.keyLookups().increment();
     find(request, request.call.getKey(), isWanted, found -> request.storedKeys().own = found);
-    if (!request.call.getRivalKey().isEmpty()) {
+    if (request.call.hasRivalKey()) {
       find(
           request,
           request.call.getRivalKey(),

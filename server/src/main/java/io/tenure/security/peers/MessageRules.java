@@ -207,7 +207,8 @@ public final class MessageRules {
             || !(method.isEmpty() || method.contains("(")))
         && !call.hasCaller()
         && call.getSocket() == 0
-        && call.getStreamCase() == Call.StreamCase.STREAM_NOT_SET;
+        && !call.hasOrder()
+        && !call.hasSubscribe();
   }
 
   private static boolean mayAsk(NodeIdentity sender, Question question) {

@@ -1,5 +1,6 @@
 package io.tenure.security.peers;
 
+import io.tenure.wire.FlatMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -39,7 +40,7 @@ class MessageRulesTest {
   @Test
   void everyKindOfMessage_hasARule() {
     for (FieldDescriptor kind : FrameKinds.getDescriptor().getFields()) {
-      Message example = FrameKinds.newBuilder().newBuilderForField(kind).build();
+      Message example = FlatMessage.of(FrameKinds.newBuilder().newBuilderForField(kind).build());
       assertThat(MessageRules.hasRuleFor(example.getClass()))
           .as("MessageRules needs a line that says who may send a %s", kind.getName())
           .isTrue();
