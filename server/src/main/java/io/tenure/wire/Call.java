@@ -526,6 +526,14 @@ flag(GUESSED, all.getGuessed());
       return build().getRivalKey();
     }
 
+    public ObjectOrigin.Builder getOriginBuilder() {
+      return rare().getOriginBuilder();
+    }
+
+    public CallerInfo.Builder getCallerBuilder() {
+      return rare().getCallerBuilder();
+    }
+
     public long getSentNanos() {
       return sentNanos;
     }

@@ -233,7 +233,7 @@ class DecliningHostsTest {
             message instanceof Reply reply
                     && reply.getStatus() == Status.DECLINED
                     && !from.node().startsWith("a-")
-                ? reply.toBuilder().setLagMillis(lagMillis).clearHostIsUnfit().build()
+                ? reply.toBuilder().setLagMillis(lagMillis).setHostIsUnfit(false).build()
                 : message;
   }
 

@@ -1,5 +1,6 @@
 package io.tenure.simulation;
 
+import io.tenure.wire.FlatRecords;
 import com.google.protobuf.Message;
 import io.tenure.wire.Address;
 import io.tenure.wire.Outbox;
@@ -98,7 +99,8 @@ final class SimNetwork {
         wire.freeNanos = Math.max(wire.freeNanos, world.nowNanos()) + sendingNanos;
         delayNanos += wire.freeNanos - world.nowNanos();
       }
-      wire.letters.add(new Letter(from, to, message, world.nowNanos() + delayNanos));
+      Message arriving = from.node().equals(to.node()) ? message : FlatRecords.overLink(message);
+      wire.letters.add(new Letter(from, to, arriving, world.nowNanos() + delayNanos));
       world.after(delayNanos, () -> drain(wire));
     };
   }

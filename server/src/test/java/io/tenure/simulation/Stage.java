@@ -132,7 +132,7 @@ final class Stage {
         call.toBuilder()
             .setId(-1)
             .setChosen(true)
-            .clearTimeLeftMillis()
+            .setTimeLeftMillis(0)
             .clearGivenUpWallMillis()
             .build();
     network

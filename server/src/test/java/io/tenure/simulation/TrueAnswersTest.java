@@ -160,7 +160,7 @@ class TrueAnswersTest {
     assertThat(conflicts()).isPositive();
     assertThat(billing.notesOf("payer")).containsExactly("or give up");
 
-    Call copy = charges.getLast().toBuilder().setId(-1).clearTimeLeftMillis().build();
+    Call copy = charges.getLast().toBuilder().setId(-1).setTimeLeftMillis(0).build();
     Address owner = Address.host(billing.ownerOf("account").id());
     billing.network.outbox(Address.hostLane("b-host", 0)).send(owner, copy);
     billing.world.runFor(2000);
@@ -188,7 +188,7 @@ class TrueAnswersTest {
     billing.bench.send("biller/checker", "consult", Map.of("other", "payer"), "", _ -> {});
     billing.world.runFor(2000);
     assertThat(conflicts()).isPositive();
-    Call copy = charges.getLast().toBuilder().setId(-1).clearTimeLeftMillis().build();
+    Call copy = charges.getLast().toBuilder().setId(-1).setTimeLeftMillis(0).build();
     billing.network.outbox(Address.hostLane("b-host", 0)).send(owner, copy);
     billing.world.runFor(2000);
 
