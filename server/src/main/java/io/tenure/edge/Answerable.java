@@ -2,7 +2,9 @@ package io.tenure.edge;
 
 import java.util.function.Consumer;
 
-/** Takes the answers to calls. A connection implements it itself, so that a call needs no lambda. */
+/**
+ * Takes the answers to calls. A connection implements it itself, so that a call needs no lambda.
+ */
 public interface Answerable {
   /** The tag is the one that came with the call. */
   void answer(long tag, Result result);

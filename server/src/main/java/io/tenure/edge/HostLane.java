@@ -1,8 +1,5 @@
 package io.tenure.edge;
 
-import java.util.List;
-import io.tenure.telemetry.Tracing;
-import io.tenure.wire.CallerInfo;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.Message;
@@ -10,12 +7,15 @@ import io.tenure.cluster.Context;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.routing.Hints;
 import io.tenure.edge.routing.RoutedCall;
+import io.tenure.telemetry.Tracing;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallRouter;
+import io.tenure.wire.CallerInfo;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -42,7 +42,14 @@ public final class HostLane implements CallRouter, Receiver {
     long startedNanos = context.nanoTime();
     var invocation =
         new Invocation(
-            call.body(), false, "", call.getQuorum(), CallerInfo.getDefaultInstance(), Tracing.UNTRACED, List.of(), "");
+            call.body(),
+            false,
+            "",
+            call.getQuorum(),
+            CallerInfo.getDefaultInstance(),
+            Tracing.UNTRACED,
+            List.of(),
+            "");
     RoutedCall.Arrival arrival =
         (result, reply, _) ->
             context.loop().execute(() -> then.accept(reply != null ? reply : unanswered(result)));

@@ -1,9 +1,9 @@
 package io.tenure.edge;
 
-import io.tenure.wire.CallBody;
 import com.google.protobuf.ByteString;
 import io.opentelemetry.api.trace.Span;
 import io.tenure.telemetry.Tracing;
+import io.tenure.wire.CallBody;
 import io.tenure.wire.CallerInfo;
 import io.tenure.wire.Methods;
 import java.util.List;
@@ -33,7 +33,15 @@ public record Invocation(
     String bytesArgument) {
 
   public Invocation(CallBody body, boolean fromQuery) {
-    this(body, fromQuery, "", false, CallerInfo.getDefaultInstance(), Tracing.UNTRACED, List.of(), "");
+    this(
+        body,
+        fromQuery,
+        "",
+        false,
+        CallerInfo.getDefaultInstance(),
+        Tracing.UNTRACED,
+        List.of(),
+        "");
   }
 
   public Invocation(
@@ -48,7 +56,15 @@ public record Invocation(
       Span span,
       List<String> strings,
       String bytesArgument) {
-    this(CallBody.of(object, method, key, arguments), fromQuery, home, quorum, caller, span, strings, bytesArgument);
+    this(
+        CallBody.of(object, method, key, arguments),
+        fromQuery,
+        home,
+        quorum,
+        caller,
+        span,
+        strings,
+        bytesArgument);
   }
 
   public Invocation(
@@ -106,16 +122,14 @@ public record Invocation(
 
   /** The same call, made by this caller. */
   public Invocation by(CallerInfo who) {
-    return new Invocation(
-        body, fromQuery, home, quorum, who, span, strings, bytesArgument);
+    return new Invocation(body, fromQuery, home, quorum, who, span, strings, bytesArgument);
   }
 
   /** The same call, whose argument of this name came as plain bytes. The name may be null. */
   public Invocation withBytesIn(String name) {
     return name == null
         ? this
-        : new Invocation(
-            body, fromQuery, home, quorum, caller, span, strings, name);
+        : new Invocation(body, fromQuery, home, quorum, caller, span, strings, name);
   }
 
   /** "type/name". */

@@ -1,15 +1,13 @@
 package io.tenure.net;
 
-import io.tenure.wire.CallFields;
-import io.tenure.wire.FlatMessage;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
 import io.tenure.wire.BatchResult;
-import io.tenure.wire.Call;
+import io.tenure.wire.CallFields;
 import io.tenure.wire.Events;
-import io.tenure.wire.Reply;
+import io.tenure.wire.FlatMessage;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

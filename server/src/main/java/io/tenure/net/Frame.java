@@ -1,8 +1,5 @@
 package io.tenure.net;
 
-import io.tenure.wire.FlatMessage;
-import io.tenure.wire.Reply;
-import io.tenure.wire.Call;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Descriptors.Descriptor;
@@ -11,8 +8,11 @@ import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.tenure.wire.Call;
 import io.tenure.wire.FieldCount;
+import io.tenure.wire.FlatMessage;
 import io.tenure.wire.FrameKinds;
+import io.tenure.wire.Reply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -33,8 +33,7 @@ record Frame(int to, int from, Message message) {
 
   static {
     for (FieldDescriptor field : FrameKinds.getDescriptor().getFields()) {
-      Message example =
-          FlatMessage.of(FrameKinds.newBuilder().newBuilderForField(field).build());
+      Message example = FlatMessage.of(FrameKinds.newBuilder().newBuilderForField(field).build());
       KINDS.put(example.getClass(), field.getNumber());
       PARSERS[field.getNumber()] = example.getParserForType();
       TYPES[field.getNumber()] = field.getMessageType();

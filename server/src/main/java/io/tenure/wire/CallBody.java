@@ -9,8 +9,8 @@ import java.util.Arrays;
 
 /**
  * What a call asks: its object, method, key and arguments. The edge writes it once, and every
- * attempt shares it. The three names lie in one array of valid UTF-8, so that tables can be searched
- * by their bytes. A string is made of one only when somebody asks for it.
+ * attempt shares it. The three names lie in one array of valid UTF-8, so that tables can be
+ * searched by their bytes. A string is made of one only when somebody asks for it.
  */
 public final class CallBody {
   public static final CallBody EMPTY = of("", "", "", ByteString.EMPTY);
@@ -51,7 +51,9 @@ public final class CallBody {
     RecordReader.require(
         0 <= methodAt && methodAt <= keyAt && keyAt <= text.length, "its names overlap");
     RecordReader.require(
-        isUtf8(text, 0, methodAt) && isUtf8(text, methodAt, keyAt) && isUtf8(text, keyAt, text.length),
+        isUtf8(text, 0, methodAt)
+            && isUtf8(text, methodAt, keyAt)
+            && isUtf8(text, keyAt, text.length),
         "a name is not UTF-8");
     return new CallBody(text, methodAt, keyAt, arguments);
   }
@@ -175,8 +177,9 @@ public final class CallBody {
   }
 
   /**
-   * Collects the parts of a body, which may lie in a buffer that is reused. They must be valid UTF-8,
-   * and must not change until {@link #toBody} has copied them. One writer serves any number of calls.
+   * Collects the parts of a body, which may lie in a buffer that is reused. They must be valid
+   * UTF-8, and must not change until {@link #toBody} has copied them. One writer serves any number
+   * of calls.
    */
   public static final class Writer {
     private final Range object = new Range();

@@ -17,6 +17,7 @@ import io.tenure.security.tokens.TokenFuzzer;
 import io.tenure.store.shard.BatchFuzzer;
 import io.tenure.store.shard.OldEntryFuzzer;
 import io.tenure.telemetry.TraceFuzzer;
+import io.tenure.wire.CallRecordsFuzzer;
 import io.tenure.yjs.YjsFuzzer;
 import java.io.IOException;
 import java.io.InputStream;
@@ -43,6 +44,7 @@ enum Target {
   APPEND(CallsFuzzer.class, CallsFuzzer::fuzzerTestOneInput),
   CHECKPOINT(CheckpointListFuzzer.class, CheckpointListFuzzer::fuzzerTestOneInput),
   BATCH(BatchFuzzer.class, BatchFuzzer::fuzzerTestOneInput),
+  CALL(CallRecordsFuzzer.class, CallRecordsFuzzer::fuzzerTestOneInput),
   ENTRY(OldEntryFuzzer.class, OldEntryFuzzer::fuzzerTestOneInput),
   RECORD(RecordsFuzzer.class, RecordsFuzzer::fuzzerTestOneInput),
   LINK(LinkFuzzer.class, LinkFuzzer::fuzzerTestOneInput);

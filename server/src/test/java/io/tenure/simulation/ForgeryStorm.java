@@ -1,6 +1,5 @@
 package io.tenure.simulation;
 
-import io.tenure.wire.FlatMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -26,6 +25,7 @@ import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Events;
+import io.tenure.wire.FlatMessage;
 import io.tenure.wire.FrameKinds;
 import io.tenure.wire.Methods;
 import io.tenure.wire.PresenceReport;
@@ -183,7 +183,8 @@ final class ForgeryStorm {
 
   private Message anyKindOfMessage() {
     FrameKinds.Builder kinds = FrameKinds.newBuilder();
-    return FlatMessage.of(kinds.newBuilderForField(world.pick(FrameKinds.getDescriptor().getFields())).build());
+    return FlatMessage.of(
+        kinds.newBuilderForField(world.pick(FrameKinds.getDescriptor().getFields())).build());
   }
 
   /** To any mailbox at all. */

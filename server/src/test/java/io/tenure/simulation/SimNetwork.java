@@ -1,8 +1,8 @@
 package io.tenure.simulation;
 
-import io.tenure.wire.FlatRecords;
 import com.google.protobuf.Message;
 import io.tenure.wire.Address;
+import io.tenure.wire.FlatRecords;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.Receiver;
 import java.util.ArrayDeque;

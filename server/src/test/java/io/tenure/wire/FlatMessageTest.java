@@ -13,11 +13,14 @@ import org.junit.jupiter.api.Test;
 
 class FlatMessageTest {
   private static final Call CALL =
-      Call.newBuilder().setBody(CallBody.of("a/b", "m", "k", ByteString.copyFromUtf8("{}"))).build();
+      Call.newBuilder()
+          .setBody(CallBody.of("a/b", "m", "k", ByteString.copyFromUtf8("{}")))
+          .build();
 
   @Test
   void eachFieldOfACallOrAReply_crossesALinkAndChangesNoOther() {
-    for (Message empty : List.of(CallFields.getDefaultInstance(), ReplyFields.getDefaultInstance())) {
+    for (Message empty :
+        List.of(CallFields.getDefaultInstance(), ReplyFields.getDefaultInstance())) {
       for (FieldDescriptor field : empty.getDescriptorForType().getFields()) {
         Message.Builder fields = empty.toBuilder();
         Object value = someValue(fields, field);

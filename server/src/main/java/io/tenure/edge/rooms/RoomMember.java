@@ -1,18 +1,18 @@
 package io.tenure.edge.rooms;
 
-import java.util.List;
-import io.tenure.edge.Answerable;
-import io.tenure.wire.CallBody;
 import com.google.protobuf.ByteString;
 import io.opentelemetry.api.trace.Span;
+import io.tenure.edge.Answerable;
 import io.tenure.edge.Client;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
 import io.tenure.edge.Subscriber;
 import io.tenure.edge.admission.WaitingCall;
 import io.tenure.edge.admission.WaitingClient;
+import io.tenure.wire.CallBody;
 import io.tenure.wire.CallerInfo;
 import io.tenure.wire.SocketIds;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 
@@ -95,14 +95,35 @@ public final class RoomMember {
 
   /** The writer has all but the object. The answer carries the tag. */
   public void call(CallBody.Writer asked, Answerable to, long tag) {
-    call(asked, /* bytesArgument= */ null, CallerInfo.getDefaultInstance(), /* traceparent= */ null, to, tag);
+    call(
+        asked,
+        /* bytesArgument= */ null,
+        CallerInfo.getDefaultInstance(),
+        /* traceparent= */ null,
+        to,
+        tag);
   }
 
   /** The W3C {@code traceparent} is null if the client gave none, as is {@code bytesArgument}. */
-  public void call(CallBody.Writer asked, String bytesArgument, CallerInfo caller, String traceparent, Answerable to, long tag) {
+  public void call(
+      CallBody.Writer asked,
+      String bytesArgument,
+      CallerInfo caller,
+      String traceparent,
+      Answerable to,
+      long tag) {
     Span span = room.calls.tracing().startAtEdge(traceparent, null);
     CallBody body = asked.object(room.object).toBody();
-    var invocation = new Invocation(body, false, "", false, caller, span, List.of(), bytesArgument == null ? "" : bytesArgument);
+    var invocation =
+        new Invocation(
+            body,
+            false,
+            "",
+            false,
+            caller,
+            span,
+            List.of(),
+            bytesArgument == null ? "" : bytesArgument);
     room.calls.call(this, invocation, result -> to.answer(tag, result));
   }
 

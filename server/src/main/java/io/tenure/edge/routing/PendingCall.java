@@ -1,11 +1,11 @@
 package io.tenure.edge.routing;
 
-import io.tenure.wire.CallBody;
 import com.google.protobuf.ByteString;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
 import io.tenure.wire.Call;
+import io.tenure.wire.CallBody;
 import io.tenure.wire.CallerKeys;
 import io.tenure.wire.Priority;
 import io.tenure.wire.Reply;

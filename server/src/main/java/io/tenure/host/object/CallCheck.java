@@ -1,6 +1,5 @@
 package io.tenure.host.object;
 
-import io.tenure.wire.CallBody;
 import io.tenure.cluster.Layout;
 import io.tenure.host.code.UnknownType;
 import io.tenure.host.reply.Replies;
@@ -8,6 +7,7 @@ import io.tenure.payload.WebCalls;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.ParameterForm;
 import io.tenure.wire.Call;
+import io.tenure.wire.CallBody;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Lengths;

@@ -1,6 +1,5 @@
 package io.tenure.security.peers;
 
-import io.tenure.wire.FlatMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -12,6 +11,7 @@ import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallerInfo;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.FlatMessage;
 import io.tenure.wire.FrameKinds;
 import io.tenure.wire.Load;
 import io.tenure.wire.MapChange;
