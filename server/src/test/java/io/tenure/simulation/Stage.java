@@ -133,7 +133,7 @@ final class Stage {
             .setId(-1)
             .setChosen(true)
             .setTimeLeftMillis(0)
-            .clearGivenUpWallMillis()
+            .setGivenUpWallMillis(0)
             .build();
     network
         .outbox(Address.hostLane("b-host", 0))
