@@ -7,7 +7,6 @@ import io.tenure.edge.Result;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallBody;
 import io.tenure.wire.CallerKeys;
-import io.tenure.wire.Priority;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 
@@ -53,7 +52,7 @@ public abstract class PendingCall {
     return finished;
   }
 
-  public Call.Builder toCall(int shard, Priority priority) {
+  public Call.Builder toCall(int shard) {
     lastShard = shard;
     long nowNanos = calls.nanoTime();
     Call.Builder call = Call.newBuilder().setSentNanos(nowNanos).setClockId(calls.clockId);
@@ -76,7 +75,6 @@ public abstract class PendingCall {
         .setFromQuery(invocation.fromQuery())
         .setEdgeKey(isEdgeKey)
         .setQuorum(invocation.quorum())
-        .setPriority(priority)
         .setTimeLeftMillis(calls.timeLeftMillis(this, nowNanos));
   }
 
