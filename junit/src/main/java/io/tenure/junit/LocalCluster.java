@@ -245,7 +245,7 @@ final class LocalCluster {
 
   private void send(Call.Builder call, Consumer<Reply> then) {
     Call addressed =
-        call.setId(++lastCallId).setShard(SHARD).setChosen(true).clearTimeLeftMillis().build();
+        call.setId(++lastCallId).setShard(SHARD).setChosen(true).setTimeLeftMillis(0).build();
     awaitingReply.put(addressed.getId(), then);
     loop.execute(() -> host.receive(EDGE, addressed));
   }

@@ -49,14 +49,14 @@ public final class Call extends FlatMessage {
   private final CallFields rare;
 
   private Call(Builder from, CallBody body, CallFields rare) {
-id = from.id;
-sentNanos = from.sentNanos;
-givenUpWallMillis = from.givenUpWallMillis;
-socket = from.socket;
-shard = from.shard;
-timeLeftMillis = from.timeLeftMillis;
-clockId = from.clockId;
- flags = from.flags;
+    id = from.id;
+    sentNanos = from.sentNanos;
+    givenUpWallMillis = from.givenUpWallMillis;
+    socket = from.socket;
+    shard = from.shard;
+    timeLeftMillis = from.timeLeftMillis;
+    clockId = from.clockId;
+    flags = from.flags;
     subscription = from.subscription;
     number = from.number;
     this.body = body;
@@ -80,14 +80,14 @@ clockId = from.clockId;
     var reader = new RecordReader(record, FIXED_BYTES);
     ByteBuffer in = reader.in;
     var from = new Builder();
-from.id = in.getLong();
-from.sentNanos = in.getLong();
-from.givenUpWallMillis = in.getLong();
-from.socket = in.getLong();
-from.shard = in.getInt();
-from.timeLeftMillis = in.getInt();
-from.clockId = in.getInt();
- from.flags = in.getInt();
+    from.id = in.getLong();
+    from.sentNanos = in.getLong();
+    from.givenUpWallMillis = in.getLong();
+    from.socket = in.getLong();
+    from.shard = in.getInt();
+    from.timeLeftMillis = in.getInt();
+    from.clockId = in.getInt();
+    from.flags = in.getInt();
     from.subscription = in.getLong();
     from.number = in.getLong();
     int methodAt = in.getInt();
@@ -105,14 +105,14 @@ from.clockId = in.getInt();
 
   @Override
   public void writeRecord(CodedOutputStream out) throws IOException {
-out.writeFixed64NoTag(id);
-out.writeFixed64NoTag(sentNanos);
-out.writeFixed64NoTag(givenUpWallMillis);
-out.writeFixed64NoTag(socket);
-out.writeFixed32NoTag(shard);
-out.writeFixed32NoTag(timeLeftMillis);
-out.writeFixed32NoTag(clockId);
- out.writeFixed32NoTag(flags);
+    out.writeFixed64NoTag(id);
+    out.writeFixed64NoTag(sentNanos);
+    out.writeFixed64NoTag(givenUpWallMillis);
+    out.writeFixed64NoTag(socket);
+    out.writeFixed32NoTag(shard);
+    out.writeFixed32NoTag(timeLeftMillis);
+    out.writeFixed32NoTag(clockId);
+    out.writeFixed32NoTag(flags);
     out.writeFixed64NoTag(subscription);
     out.writeFixed64NoTag(number);
     out.writeFixed32NoTag(body.methodAt());
@@ -150,8 +150,28 @@ out.writeFixed32NoTag(clockId);
   @Override
   public CallFields fields() {
     CallFields.Builder all =
-        rare.toBuilder().setId(id).setSentNanos(sentNanos).setGivenUpWallMillis(givenUpWallMillis).setSocket(socket).setShard(shard).setTimeLeftMillis(timeLeftMillis).setClockId(clockId).setFromQuery(getFromQuery()).setEdgeKey(getEdgeKey()).setIsKeyGuessable(getIsKeyGuessable()).setIsRivalTheMarker(getIsRivalTheMarker()).setQuorum(getQuorum()).setChosen(getChosen()).setContests(getContests()).setMayDecline(getMayDecline()).setIsNewName(getIsNewName()).setGuessed(getGuessed())
-            .setObject(getObject()).setMethod(getMethod()).setKey(getKey()).setArguments(getArguments());
+        rare.toBuilder()
+            .setId(id)
+            .setSentNanos(sentNanos)
+            .setGivenUpWallMillis(givenUpWallMillis)
+            .setSocket(socket)
+            .setShard(shard)
+            .setTimeLeftMillis(timeLeftMillis)
+            .setClockId(clockId)
+            .setFromQuery(getFromQuery())
+            .setEdgeKey(getEdgeKey())
+            .setIsKeyGuessable(getIsKeyGuessable())
+            .setIsRivalTheMarker(getIsRivalTheMarker())
+            .setQuorum(getQuorum())
+            .setChosen(getChosen())
+            .setContests(getContests())
+            .setMayDecline(getMayDecline())
+            .setIsNewName(getIsNewName())
+            .setGuessed(getGuessed())
+            .setObject(getObject())
+            .setMethod(getMethod())
+            .setKey(getKey())
+            .setArguments(getArguments());
     return (hasOrder() ? all.setOrder(getOrder()) : all.clearOrder()).build();
   }
 
@@ -233,144 +253,143 @@ out.writeFixed32NoTag(clockId);
   }
 
   public long getId() {
- return id;
- }
+    return id;
+  }
 
   public long getSentNanos() {
- return sentNanos;
- }
+    return sentNanos;
+  }
 
   public long getGivenUpWallMillis() {
- return givenUpWallMillis;
- }
+    return givenUpWallMillis;
+  }
 
   public long getSocket() {
- return socket;
- }
+    return socket;
+  }
 
   public int getShard() {
- return shard;
- }
+    return shard;
+  }
 
   public int getTimeLeftMillis() {
- return timeLeftMillis;
- }
+    return timeLeftMillis;
+  }
 
   public int getClockId() {
- return clockId;
- }
+    return clockId;
+  }
 
   public boolean getFromQuery() {
- return (flags & FROM_QUERY) != 0;
- }
+    return (flags & FROM_QUERY) != 0;
+  }
 
   public boolean getEdgeKey() {
- return (flags & EDGE_KEY) != 0;
- }
+    return (flags & EDGE_KEY) != 0;
+  }
 
   public boolean getIsKeyGuessable() {
- return (flags & IS_KEY_GUESSABLE) != 0;
- }
+    return (flags & IS_KEY_GUESSABLE) != 0;
+  }
 
   public boolean getIsRivalTheMarker() {
- return (flags & IS_RIVAL_THE_MARKER) != 0;
- }
+    return (flags & IS_RIVAL_THE_MARKER) != 0;
+  }
 
   public boolean getQuorum() {
- return (flags & QUORUM) != 0;
- }
+    return (flags & QUORUM) != 0;
+  }
 
   public boolean getChosen() {
- return (flags & CHOSEN) != 0;
- }
+    return (flags & CHOSEN) != 0;
+  }
 
   public boolean getContests() {
- return (flags & CONTESTS) != 0;
- }
+    return (flags & CONTESTS) != 0;
+  }
 
   public boolean getMayDecline() {
- return (flags & MAY_DECLINE) != 0;
- }
+    return (flags & MAY_DECLINE) != 0;
+  }
 
   public boolean getIsNewName() {
- return (flags & IS_NEW_NAME) != 0;
- }
+    return (flags & IS_NEW_NAME) != 0;
+  }
 
   public boolean getGuessed() {
- return (flags & GUESSED) != 0;
- }
+    return (flags & GUESSED) != 0;
+  }
 
   public List<String> getStringArgumentsList() {
- return rare.getStringArgumentsList();
- }
+    return rare.getStringArgumentsList();
+  }
 
   public int getStringArgumentsCount() {
- return rare.getStringArgumentsCount();
- }
+    return rare.getStringArgumentsCount();
+  }
 
   public String getBytesArgument() {
- return rare.getBytesArgument();
- }
+    return rare.getBytesArgument();
+  }
 
   public String getMarkerKey() {
- return rare.getMarkerKey();
- }
+    return rare.getMarkerKey();
+  }
 
   public String getTwinKey() {
- return rare.getTwinKey();
- }
+    return rare.getTwinKey();
+  }
 
   public long getUnknownTokenHash() {
- return rare.getUnknownTokenHash();
- }
+    return rare.getUnknownTokenHash();
+  }
 
   public long getAcceptedTokenHash() {
- return rare.getAcceptedTokenHash();
- }
+    return rare.getAcceptedTokenHash();
+  }
 
   public CallerInfo getCaller() {
- return rare.getCaller();
- }
+    return rare.getCaller();
+  }
 
   public boolean hasCaller() {
- return rare.hasCaller();
- }
+    return rare.hasCaller();
+  }
 
   public ObjectOrigin getOrigin() {
- return rare.getOrigin();
- }
+    return rare.getOrigin();
+  }
 
   public boolean hasOrigin() {
- return rare.hasOrigin();
- }
+    return rare.hasOrigin();
+  }
 
   public TraceContext getTrace() {
- return rare.getTrace();
- }
+    return rare.getTrace();
+  }
 
   public boolean hasTrace() {
- return rare.hasTrace();
- }
+    return rare.hasTrace();
+  }
 
   public Subscribe getSubscribe() {
- return rare.getSubscribe();
- }
+    return rare.getSubscribe();
+  }
 
   public boolean hasSubscribe() {
- return rare.hasSubscribe();
- }
-
+    return rare.hasSubscribe();
+  }
 
   /** One builder may make any number of calls, if it is cleared between them. */
   public static final class Builder extends FlatMessage.Builder<Builder> {
-  private long id;
-  private long sentNanos;
-  private long givenUpWallMillis;
-  private long socket;
-  private int shard;
-  private int timeLeftMillis;
-  private int clockId;
- private int flags;
+    private long id;
+    private long sentNanos;
+    private long givenUpWallMillis;
+    private long socket;
+    private int shard;
+    private int timeLeftMillis;
+    private int clockId;
+    private int flags;
     private long subscription;
     private long number;
     private CallBody body = CallBody.EMPTY;
@@ -403,14 +422,14 @@ out.writeFixed32NoTag(clockId);
     }
 
     private Builder copy(Call from) {
-id = from.id;
-sentNanos = from.sentNanos;
-givenUpWallMillis = from.givenUpWallMillis;
-socket = from.socket;
-shard = from.shard;
-timeLeftMillis = from.timeLeftMillis;
-clockId = from.clockId;
- flags = from.flags;
+      id = from.id;
+      sentNanos = from.sentNanos;
+      givenUpWallMillis = from.givenUpWallMillis;
+      socket = from.socket;
+      shard = from.shard;
+      timeLeftMillis = from.timeLeftMillis;
+      clockId = from.clockId;
+      flags = from.flags;
       subscription = from.subscription;
       number = from.number;
       rare = from.isPlain() ? null : from.rare.toBuilder();
@@ -420,23 +439,23 @@ clockId = from.clockId;
     @Override
     Builder load(Message.Builder fields) {
       var all = (CallFields.Builder) fields;
-id = all.getId();
-sentNanos = all.getSentNanos();
-givenUpWallMillis = all.getGivenUpWallMillis();
-socket = all.getSocket();
-shard = all.getShard();
-timeLeftMillis = all.getTimeLeftMillis();
-clockId = all.getClockId();
-flag(FROM_QUERY, all.getFromQuery());
-flag(EDGE_KEY, all.getEdgeKey());
-flag(IS_KEY_GUESSABLE, all.getIsKeyGuessable());
-flag(IS_RIVAL_THE_MARKER, all.getIsRivalTheMarker());
-flag(QUORUM, all.getQuorum());
-flag(CHOSEN, all.getChosen());
-flag(CONTESTS, all.getContests());
-flag(MAY_DECLINE, all.getMayDecline());
-flag(IS_NEW_NAME, all.getIsNewName());
-flag(GUESSED, all.getGuessed());
+      id = all.getId();
+      sentNanos = all.getSentNanos();
+      givenUpWallMillis = all.getGivenUpWallMillis();
+      socket = all.getSocket();
+      shard = all.getShard();
+      timeLeftMillis = all.getTimeLeftMillis();
+      clockId = all.getClockId();
+      flag(FROM_QUERY, all.getFromQuery());
+      flag(EDGE_KEY, all.getEdgeKey());
+      flag(IS_KEY_GUESSABLE, all.getIsKeyGuessable());
+      flag(IS_RIVAL_THE_MARKER, all.getIsRivalTheMarker());
+      flag(QUORUM, all.getQuorum());
+      flag(CHOSEN, all.getChosen());
+      flag(CONTESTS, all.getContests());
+      flag(MAY_DECLINE, all.getMayDecline());
+      flag(IS_NEW_NAME, all.getIsNewName());
+      flag(GUESSED, all.getGuessed());
       setBody(CallBody.of(all.getObject(), all.getMethod(), all.getKey(), all.getArguments()));
       rare = null;
       if (all.hasOrder()) {
@@ -444,7 +463,28 @@ flag(GUESSED, all.getGuessed());
       } else {
         clearOrder();
       }
-      all.clearId().clearSentNanos().clearGivenUpWallMillis().clearSocket().clearShard().clearTimeLeftMillis().clearClockId().clearFromQuery().clearEdgeKey().clearIsKeyGuessable().clearIsRivalTheMarker().clearQuorum().clearChosen().clearContests().clearMayDecline().clearIsNewName().clearGuessed().clearObject().clearMethod().clearKey().clearArguments().clearOrder();
+      all.clearId()
+          .clearSentNanos()
+          .clearGivenUpWallMillis()
+          .clearSocket()
+          .clearShard()
+          .clearTimeLeftMillis()
+          .clearClockId()
+          .clearFromQuery()
+          .clearEdgeKey()
+          .clearIsKeyGuessable()
+          .clearIsRivalTheMarker()
+          .clearQuorum()
+          .clearChosen()
+          .clearContests()
+          .clearMayDecline()
+          .clearIsNewName()
+          .clearGuessed()
+          .clearObject()
+          .clearMethod()
+          .clearKey()
+          .clearArguments()
+          .clearOrder();
       rare = all.build().equals(NO_RARE_FIELDS) ? null : all;
       return this;
     }
@@ -463,14 +503,21 @@ flag(GUESSED, all.getGuessed());
 
     private CallFields.Builder parts() {
       if (parts == null) {
-        parts = CallFields.newBuilder().setObject(body.object()).setMethod(body.method()).setKey(body.key()).setArguments(body.arguments());
+        parts =
+            CallFields.newBuilder()
+                .setObject(body.object())
+                .setMethod(body.method())
+                .setKey(body.key())
+                .setArguments(body.arguments());
       }
       return parts;
     }
 
     public CallBody body() {
       if (parts != null) {
-        setBody(CallBody.of(parts.getObject(), parts.getMethod(), parts.getKey(), parts.getArguments()));
+        setBody(
+            CallBody.of(
+                parts.getObject(), parts.getMethod(), parts.getKey(), parts.getArguments()));
       }
       return body;
     }
@@ -541,7 +588,8 @@ flag(GUESSED, all.getGuessed());
       return timeLeftMillis;
     }
 
-    public Builder setOrder(long inSubscription, long numberInIt, boolean mayBeOvertaken, boolean isAlone) {
+    public Builder setOrder(
+        long inSubscription, long numberInIt, boolean mayBeOvertaken, boolean isAlone) {
       if (rare != null) {
         rare.clearSubscribe();
       }
@@ -551,7 +599,11 @@ flag(GUESSED, all.getGuessed());
     }
 
     public Builder setOrder(OrderOrBuilder order) {
-      return setOrder(order.getSubscription(), order.getNumber(), order.getMayBeOvertaken(), order.getIsAlone());
+      return setOrder(
+          order.getSubscription(),
+          order.getNumber(),
+          order.getMayBeOvertaken(),
+          order.getIsAlone());
     }
 
     public Builder clearOrder() {
@@ -560,169 +612,168 @@ flag(GUESSED, all.getGuessed());
       return flag(HAS_ORDER | MAY_BE_OVERTAKEN | IS_ALONE, false);
     }
 
-  public Builder setId(long value) {
- id = value;
- return this;
- }
+    public Builder setId(long value) {
+      id = value;
+      return this;
+    }
 
-  public Builder setSentNanos(long value) {
- sentNanos = value;
- return this;
- }
+    public Builder setSentNanos(long value) {
+      sentNanos = value;
+      return this;
+    }
 
-  public Builder setGivenUpWallMillis(long value) {
- givenUpWallMillis = value;
- return this;
- }
+    public Builder setGivenUpWallMillis(long value) {
+      givenUpWallMillis = value;
+      return this;
+    }
 
-  public Builder setSocket(long value) {
- socket = value;
- return this;
- }
+    public Builder setSocket(long value) {
+      socket = value;
+      return this;
+    }
 
-  public Builder setShard(int value) {
- shard = value;
- return this;
- }
+    public Builder setShard(int value) {
+      shard = value;
+      return this;
+    }
 
-  public Builder setTimeLeftMillis(int value) {
- timeLeftMillis = value;
- return this;
- }
+    public Builder setTimeLeftMillis(int value) {
+      timeLeftMillis = value;
+      return this;
+    }
 
-  public Builder setClockId(int value) {
- clockId = value;
- return this;
- }
+    public Builder setClockId(int value) {
+      clockId = value;
+      return this;
+    }
 
-  public Builder setFromQuery(boolean value) {
- return flag(FROM_QUERY, value);
- }
+    public Builder setFromQuery(boolean value) {
+      return flag(FROM_QUERY, value);
+    }
 
-  public Builder setEdgeKey(boolean value) {
- return flag(EDGE_KEY, value);
- }
+    public Builder setEdgeKey(boolean value) {
+      return flag(EDGE_KEY, value);
+    }
 
-  public Builder setIsKeyGuessable(boolean value) {
- return flag(IS_KEY_GUESSABLE, value);
- }
+    public Builder setIsKeyGuessable(boolean value) {
+      return flag(IS_KEY_GUESSABLE, value);
+    }
 
-  public Builder setIsRivalTheMarker(boolean value) {
- return flag(IS_RIVAL_THE_MARKER, value);
- }
+    public Builder setIsRivalTheMarker(boolean value) {
+      return flag(IS_RIVAL_THE_MARKER, value);
+    }
 
-  public Builder setQuorum(boolean value) {
- return flag(QUORUM, value);
- }
+    public Builder setQuorum(boolean value) {
+      return flag(QUORUM, value);
+    }
 
-  public Builder setChosen(boolean value) {
- return flag(CHOSEN, value);
- }
+    public Builder setChosen(boolean value) {
+      return flag(CHOSEN, value);
+    }
 
-  public Builder setContests(boolean value) {
- return flag(CONTESTS, value);
- }
+    public Builder setContests(boolean value) {
+      return flag(CONTESTS, value);
+    }
 
-  public Builder setMayDecline(boolean value) {
- return flag(MAY_DECLINE, value);
- }
+    public Builder setMayDecline(boolean value) {
+      return flag(MAY_DECLINE, value);
+    }
 
-  public Builder setIsNewName(boolean value) {
- return flag(IS_NEW_NAME, value);
- }
+    public Builder setIsNewName(boolean value) {
+      return flag(IS_NEW_NAME, value);
+    }
 
-  public Builder setGuessed(boolean value) {
- return flag(GUESSED, value);
- }
+    public Builder setGuessed(boolean value) {
+      return flag(GUESSED, value);
+    }
 
-  public Builder addAllStringArguments(Iterable<String> value) {
- rare().addAllStringArguments(value);
- return this;
- }
+    public Builder addAllStringArguments(Iterable<String> value) {
+      rare().addAllStringArguments(value);
+      return this;
+    }
 
-  public Builder setBytesArgument(String value) {
- rare().setBytesArgument(value);
- return this;
- }
+    public Builder setBytesArgument(String value) {
+      rare().setBytesArgument(value);
+      return this;
+    }
 
-  public Builder setRivalKey(String value) {
- flags &= ~IS_RIVAL_THE_MARKER;
-rare().setRivalKey(value);
- return this;
- }
+    public Builder setRivalKey(String value) {
+      flags &= ~IS_RIVAL_THE_MARKER;
+      rare().setRivalKey(value);
+      return this;
+    }
 
-  public Builder clearRivalKey() {
- flags &= ~IS_RIVAL_THE_MARKER;
-rare().clearRivalKey();
- return this;
- }
+    public Builder clearRivalKey() {
+      flags &= ~IS_RIVAL_THE_MARKER;
+      rare().clearRivalKey();
+      return this;
+    }
 
-  public Builder setMarkerKey(String value) {
- rare().setMarkerKey(value);
- return this;
- }
+    public Builder setMarkerKey(String value) {
+      rare().setMarkerKey(value);
+      return this;
+    }
 
-  public Builder clearMarkerKey() {
- rare().clearMarkerKey();
- return this;
- }
+    public Builder clearMarkerKey() {
+      rare().clearMarkerKey();
+      return this;
+    }
 
-  public Builder setTwinKey(String value) {
- rare().setTwinKey(value);
- return this;
- }
+    public Builder setTwinKey(String value) {
+      rare().setTwinKey(value);
+      return this;
+    }
 
-  public Builder setUnknownTokenHash(long value) {
- rare().setUnknownTokenHash(value);
- return this;
- }
+    public Builder setUnknownTokenHash(long value) {
+      rare().setUnknownTokenHash(value);
+      return this;
+    }
 
-  public Builder setAcceptedTokenHash(long value) {
- rare().setAcceptedTokenHash(value);
- return this;
- }
+    public Builder setAcceptedTokenHash(long value) {
+      rare().setAcceptedTokenHash(value);
+      return this;
+    }
 
-  public Builder setCaller(CallerInfo value) {
- rare().setCaller(value);
- return this;
- }
+    public Builder setCaller(CallerInfo value) {
+      rare().setCaller(value);
+      return this;
+    }
 
-  public Builder setCaller(CallerInfo.Builder value) {
- rare().setCaller(value);
- return this;
- }
+    public Builder setCaller(CallerInfo.Builder value) {
+      rare().setCaller(value);
+      return this;
+    }
 
-  public Builder setOrigin(ObjectOrigin value) {
- rare().setOrigin(value);
- return this;
- }
+    public Builder setOrigin(ObjectOrigin value) {
+      rare().setOrigin(value);
+      return this;
+    }
 
-  public Builder setOrigin(ObjectOrigin.Builder value) {
- rare().setOrigin(value);
- return this;
- }
+    public Builder setOrigin(ObjectOrigin.Builder value) {
+      rare().setOrigin(value);
+      return this;
+    }
 
-  public Builder setTrace(TraceContext value) {
- rare().setTrace(value);
- return this;
- }
+    public Builder setTrace(TraceContext value) {
+      rare().setTrace(value);
+      return this;
+    }
 
-  public Builder setTrace(TraceContext.Builder value) {
- rare().setTrace(value);
- return this;
- }
+    public Builder setTrace(TraceContext.Builder value) {
+      rare().setTrace(value);
+      return this;
+    }
 
-  public Builder setSubscribe(Subscribe value) {
- clearOrder();
-rare().setSubscribe(value);
- return this;
- }
+    public Builder setSubscribe(Subscribe value) {
+      clearOrder();
+      rare().setSubscribe(value);
+      return this;
+    }
 
-  public Builder setSubscribe(Subscribe.Builder value) {
- clearOrder();
-rare().setSubscribe(value);
- return this;
- }
-
+    public Builder setSubscribe(Subscribe.Builder value) {
+      clearOrder();
+      rare().setSubscribe(value);
+      return this;
+    }
   }
 }

@@ -45,14 +45,14 @@ public final class Reply extends FlatMessage {
   private final ReplyFields rare;
 
   private Reply(Builder from, ReplyFields rare) {
-id = from.id;
-tenancy = from.tenancy;
-epoch = from.epoch;
-statusValue = from.statusValue;
-objectPressure = from.objectPressure;
-hostPressure = from.hostPressure;
-home = from.home;
- flags = from.flags;
+    id = from.id;
+    tenancy = from.tenancy;
+    epoch = from.epoch;
+    statusValue = from.statusValue;
+    objectPressure = from.objectPressure;
+    hostPressure = from.hostPressure;
+    home = from.home;
+    flags = from.flags;
     value = from.value;
     this.rare = rare;
   }
@@ -74,28 +74,28 @@ home = from.home;
     var reader = new RecordReader(record, FIXED_BYTES);
     ByteBuffer in = reader.in;
     var from = new Builder();
-from.id = in.getLong();
-from.tenancy = in.getLong();
-from.epoch = in.getLong();
-from.statusValue = in.getInt();
-from.objectPressure = in.getInt();
-from.hostPressure = in.getInt();
-from.home = in.getInt();
- from.flags = in.getInt();
+    from.id = in.getLong();
+    from.tenancy = in.getLong();
+    from.epoch = in.getLong();
+    from.statusValue = in.getInt();
+    from.objectPressure = in.getInt();
+    from.hostPressure = in.getInt();
+    from.home = in.getInt();
+    from.flags = in.getInt();
     from.value = reader.payload(in.getInt());
     return new Reply(from, (ReplyFields) reader.rare(NO_RARE_FIELDS));
   }
 
   @Override
   public void writeRecord(CodedOutputStream out) throws IOException {
-out.writeFixed64NoTag(id);
-out.writeFixed64NoTag(tenancy);
-out.writeFixed64NoTag(epoch);
-out.writeFixed32NoTag(statusValue);
-out.writeFixed32NoTag(objectPressure);
-out.writeFixed32NoTag(hostPressure);
-out.writeFixed32NoTag(home);
- out.writeFixed32NoTag(flags);
+    out.writeFixed64NoTag(id);
+    out.writeFixed64NoTag(tenancy);
+    out.writeFixed64NoTag(epoch);
+    out.writeFixed32NoTag(statusValue);
+    out.writeFixed32NoTag(objectPressure);
+    out.writeFixed32NoTag(hostPressure);
+    out.writeFixed32NoTag(home);
+    out.writeFixed32NoTag(flags);
     out.writeFixed32NoTag(value.size());
     out.writeRawBytes(value);
     if (!isPlain()) {
@@ -126,7 +126,29 @@ out.writeFixed32NoTag(home);
 
   @Override
   public ReplyFields fields() {
-    return rare.toBuilder().setId(id).setTenancy(tenancy).setEpoch(epoch).setStatusValue(statusValue).setObjectPressure(objectPressure).setHostPressure(hostPressure).setHome(home).setSubscribed(getSubscribed()).setWantsIds(getWantsIds()).setHasSentToSockets(getHasSentToSockets()).setAdmitsSockets(getAdmitsSockets()).setHasNoSocketHooks(getHasNoSocketHooks()).setHasRandomId(getHasRandomId()).setHostIsStopping(getHostIsStopping()).setMayHaveChangedOthers(getMayHaveChangedOthers()).setIsRepeat(getIsRepeat()).setIsReadOnly(getIsReadOnly()).setKnowsTime(getKnowsTime()).setHasOutlivedKey(getHasOutlivedKey()).setHostIsLate(getHostIsLate()).setValue(value).build();
+    return rare.toBuilder()
+        .setId(id)
+        .setTenancy(tenancy)
+        .setEpoch(epoch)
+        .setStatusValue(statusValue)
+        .setObjectPressure(objectPressure)
+        .setHostPressure(hostPressure)
+        .setHome(home)
+        .setSubscribed(getSubscribed())
+        .setWantsIds(getWantsIds())
+        .setHasSentToSockets(getHasSentToSockets())
+        .setAdmitsSockets(getAdmitsSockets())
+        .setHasNoSocketHooks(getHasNoSocketHooks())
+        .setHasRandomId(getHasRandomId())
+        .setHostIsStopping(getHostIsStopping())
+        .setMayHaveChangedOthers(getMayHaveChangedOthers())
+        .setIsRepeat(getIsRepeat())
+        .setIsReadOnly(getIsReadOnly())
+        .setKnowsTime(getKnowsTime())
+        .setHasOutlivedKey(getHasOutlivedKey())
+        .setHostIsLate(getHostIsLate())
+        .setValue(value)
+        .build();
   }
 
   @Override
@@ -158,160 +180,159 @@ out.writeFixed32NoTag(home);
   }
 
   public long getId() {
- return id;
- }
+    return id;
+  }
 
   public long getTenancy() {
- return tenancy;
- }
+    return tenancy;
+  }
 
   public long getEpoch() {
- return epoch;
- }
+    return epoch;
+  }
 
   public int getStatusValue() {
- return statusValue;
- }
+    return statusValue;
+  }
 
   public int getObjectPressure() {
- return objectPressure;
- }
+    return objectPressure;
+  }
 
   public int getHostPressure() {
- return hostPressure;
- }
+    return hostPressure;
+  }
 
   public int getHome() {
- return home;
- }
+    return home;
+  }
 
   public boolean getSubscribed() {
- return (flags & SUBSCRIBED) != 0;
- }
+    return (flags & SUBSCRIBED) != 0;
+  }
 
   public boolean getWantsIds() {
- return (flags & WANTS_IDS) != 0;
- }
+    return (flags & WANTS_IDS) != 0;
+  }
 
   public boolean getHasSentToSockets() {
- return (flags & HAS_SENT_TO_SOCKETS) != 0;
- }
+    return (flags & HAS_SENT_TO_SOCKETS) != 0;
+  }
 
   public boolean getAdmitsSockets() {
- return (flags & ADMITS_SOCKETS) != 0;
- }
+    return (flags & ADMITS_SOCKETS) != 0;
+  }
 
   public boolean getHasNoSocketHooks() {
- return (flags & HAS_NO_SOCKET_HOOKS) != 0;
- }
+    return (flags & HAS_NO_SOCKET_HOOKS) != 0;
+  }
 
   public boolean getHasRandomId() {
- return (flags & HAS_RANDOM_ID) != 0;
- }
+    return (flags & HAS_RANDOM_ID) != 0;
+  }
 
   public boolean getHostIsStopping() {
- return (flags & HOST_IS_STOPPING) != 0;
- }
+    return (flags & HOST_IS_STOPPING) != 0;
+  }
 
   public boolean getMayHaveChangedOthers() {
- return (flags & MAY_HAVE_CHANGED_OTHERS) != 0;
- }
+    return (flags & MAY_HAVE_CHANGED_OTHERS) != 0;
+  }
 
   public boolean getIsRepeat() {
- return (flags & IS_REPEAT) != 0;
- }
+    return (flags & IS_REPEAT) != 0;
+  }
 
   public boolean getIsReadOnly() {
- return (flags & IS_READ_ONLY) != 0;
- }
+    return (flags & IS_READ_ONLY) != 0;
+  }
 
   public boolean getKnowsTime() {
- return (flags & KNOWS_TIME) != 0;
- }
+    return (flags & KNOWS_TIME) != 0;
+  }
 
   public boolean getHasOutlivedKey() {
- return (flags & HAS_OUTLIVED_KEY) != 0;
- }
+    return (flags & HAS_OUTLIVED_KEY) != 0;
+  }
 
   public boolean getHostIsLate() {
- return (flags & HOST_IS_LATE) != 0;
- }
+    return (flags & HOST_IS_LATE) != 0;
+  }
 
   public String getHolder() {
- return rare.getHolder();
- }
+    return rare.getHolder();
+  }
 
   public long getLastEvent() {
- return rare.getLastEvent();
- }
+    return rare.getLastEvent();
+  }
 
   public long getLastDeletedEvent() {
- return rare.getLastDeletedEvent();
- }
+    return rare.getLastDeletedEvent();
+  }
 
   public SavedCloses getCloses() {
- return rare.getCloses();
- }
+    return rare.getCloses();
+  }
 
   public boolean hasCloses() {
- return rare.hasCloses();
- }
+    return rare.hasCloses();
+  }
 
   public long getWallMillis() {
- return rare.getWallMillis();
- }
+    return rare.getWallMillis();
+  }
 
   public List<String> getReadOnlyMethodsList() {
- return rare.getReadOnlyMethodsList();
- }
+    return rare.getReadOnlyMethodsList();
+  }
 
   public long getKeyClockMillis() {
- return rare.getKeyClockMillis();
- }
+    return rare.getKeyClockMillis();
+  }
 
   public int getMovedTo() {
- return rare.getMovedTo();
- }
+    return rare.getMovedTo();
+  }
 
   public List<Long> getFirstClockReadingsList() {
- return rare.getFirstClockReadingsList();
- }
+    return rare.getFirstClockReadingsList();
+  }
 
   public int getFirstClockReadingsCount() {
- return rare.getFirstClockReadingsCount();
- }
+    return rare.getFirstClockReadingsCount();
+  }
 
   public CallProgress getProgress() {
- return rare.getProgress();
- }
+    return rare.getProgress();
+  }
 
   public boolean hasProgress() {
- return rare.hasProgress();
- }
+    return rare.hasProgress();
+  }
 
   public TransactionState getTransactionState() {
- return rare.getTransactionState();
- }
+    return rare.getTransactionState();
+  }
 
   public long getAgeClockMillis() {
- return rare.getAgeClockMillis();
- }
+    return rare.getAgeClockMillis();
+  }
 
   public String getRefusalOfNames() {
- return rare.getRefusalOfNames();
- }
-
+    return rare.getRefusalOfNames();
+  }
 
   /** It is as small as a reply until a rare field is set. */
   public static final class Builder extends FlatMessage.Builder<Builder> {
-  private long id;
-  private long tenancy;
-  private long epoch;
-  private int statusValue;
-  private int objectPressure;
-  private int hostPressure;
-  private int home;
- private int flags;
+    private long id;
+    private long tenancy;
+    private long epoch;
+    private int statusValue;
+    private int objectPressure;
+    private int hostPressure;
+    private int home;
+    private int flags;
     private ByteString value = ByteString.EMPTY;
     private ReplyFields.Builder rare;
 
@@ -338,14 +359,14 @@ out.writeFixed32NoTag(home);
     }
 
     private Builder copy(Reply from) {
-id = from.id;
-tenancy = from.tenancy;
-epoch = from.epoch;
-statusValue = from.statusValue;
-objectPressure = from.objectPressure;
-hostPressure = from.hostPressure;
-home = from.home;
- flags = from.flags;
+      id = from.id;
+      tenancy = from.tenancy;
+      epoch = from.epoch;
+      statusValue = from.statusValue;
+      objectPressure = from.objectPressure;
+      hostPressure = from.hostPressure;
+      home = from.home;
+      flags = from.flags;
       value = from.value;
       rare = from.isPlain() ? null : from.rare.toBuilder();
       return this;
@@ -354,28 +375,48 @@ home = from.home;
     @Override
     Builder load(Message.Builder fields) {
       var all = (ReplyFields.Builder) fields;
-id = all.getId();
-tenancy = all.getTenancy();
-epoch = all.getEpoch();
-statusValue = all.getStatusValue();
-objectPressure = all.getObjectPressure();
-hostPressure = all.getHostPressure();
-home = all.getHome();
-flag(SUBSCRIBED, all.getSubscribed());
-flag(WANTS_IDS, all.getWantsIds());
-flag(HAS_SENT_TO_SOCKETS, all.getHasSentToSockets());
-flag(ADMITS_SOCKETS, all.getAdmitsSockets());
-flag(HAS_NO_SOCKET_HOOKS, all.getHasNoSocketHooks());
-flag(HAS_RANDOM_ID, all.getHasRandomId());
-flag(HOST_IS_STOPPING, all.getHostIsStopping());
-flag(MAY_HAVE_CHANGED_OTHERS, all.getMayHaveChangedOthers());
-flag(IS_REPEAT, all.getIsRepeat());
-flag(IS_READ_ONLY, all.getIsReadOnly());
-flag(KNOWS_TIME, all.getKnowsTime());
-flag(HAS_OUTLIVED_KEY, all.getHasOutlivedKey());
-flag(HOST_IS_LATE, all.getHostIsLate());
- value = all.getValue();
-      all.clearId().clearTenancy().clearEpoch().clearStatus().clearObjectPressure().clearHostPressure().clearHome().clearSubscribed().clearWantsIds().clearHasSentToSockets().clearAdmitsSockets().clearHasNoSocketHooks().clearHasRandomId().clearHostIsStopping().clearMayHaveChangedOthers().clearIsRepeat().clearIsReadOnly().clearKnowsTime().clearHasOutlivedKey().clearHostIsLate().clearValue();
+      id = all.getId();
+      tenancy = all.getTenancy();
+      epoch = all.getEpoch();
+      statusValue = all.getStatusValue();
+      objectPressure = all.getObjectPressure();
+      hostPressure = all.getHostPressure();
+      home = all.getHome();
+      flag(SUBSCRIBED, all.getSubscribed());
+      flag(WANTS_IDS, all.getWantsIds());
+      flag(HAS_SENT_TO_SOCKETS, all.getHasSentToSockets());
+      flag(ADMITS_SOCKETS, all.getAdmitsSockets());
+      flag(HAS_NO_SOCKET_HOOKS, all.getHasNoSocketHooks());
+      flag(HAS_RANDOM_ID, all.getHasRandomId());
+      flag(HOST_IS_STOPPING, all.getHostIsStopping());
+      flag(MAY_HAVE_CHANGED_OTHERS, all.getMayHaveChangedOthers());
+      flag(IS_REPEAT, all.getIsRepeat());
+      flag(IS_READ_ONLY, all.getIsReadOnly());
+      flag(KNOWS_TIME, all.getKnowsTime());
+      flag(HAS_OUTLIVED_KEY, all.getHasOutlivedKey());
+      flag(HOST_IS_LATE, all.getHostIsLate());
+      value = all.getValue();
+      all.clearId()
+          .clearTenancy()
+          .clearEpoch()
+          .clearStatus()
+          .clearObjectPressure()
+          .clearHostPressure()
+          .clearHome()
+          .clearSubscribed()
+          .clearWantsIds()
+          .clearHasSentToSockets()
+          .clearAdmitsSockets()
+          .clearHasNoSocketHooks()
+          .clearHasRandomId()
+          .clearHostIsStopping()
+          .clearMayHaveChangedOthers()
+          .clearIsRepeat()
+          .clearIsReadOnly()
+          .clearKnowsTime()
+          .clearHasOutlivedKey()
+          .clearHostIsLate()
+          .clearValue();
       rare = all.build().equals(NO_RARE_FIELDS) ? null : all;
       return this;
     }
@@ -437,167 +478,166 @@ flag(HOST_IS_LATE, all.getHostIsLate());
       return (flags & SUBSCRIBED) != 0;
     }
 
-  public Builder setId(long value) {
- id = value;
- return this;
- }
+    public Builder setId(long value) {
+      id = value;
+      return this;
+    }
 
-  public Builder setTenancy(long value) {
- tenancy = value;
- return this;
- }
+    public Builder setTenancy(long value) {
+      tenancy = value;
+      return this;
+    }
 
-  public Builder setEpoch(long value) {
- epoch = value;
- return this;
- }
+    public Builder setEpoch(long value) {
+      epoch = value;
+      return this;
+    }
 
-  public Builder setStatusValue(int value) {
- statusValue = value;
- return this;
- }
+    public Builder setStatusValue(int value) {
+      statusValue = value;
+      return this;
+    }
 
-  public Builder setObjectPressure(int value) {
- objectPressure = value;
- return this;
- }
+    public Builder setObjectPressure(int value) {
+      objectPressure = value;
+      return this;
+    }
 
-  public Builder setHostPressure(int value) {
- hostPressure = value;
- return this;
- }
+    public Builder setHostPressure(int value) {
+      hostPressure = value;
+      return this;
+    }
 
-  public Builder setHome(int value) {
- home = value;
- return this;
- }
+    public Builder setHome(int value) {
+      home = value;
+      return this;
+    }
 
-  public Builder setSubscribed(boolean value) {
- return flag(SUBSCRIBED, value);
- }
+    public Builder setSubscribed(boolean value) {
+      return flag(SUBSCRIBED, value);
+    }
 
-  public Builder setWantsIds(boolean value) {
- return flag(WANTS_IDS, value);
- }
+    public Builder setWantsIds(boolean value) {
+      return flag(WANTS_IDS, value);
+    }
 
-  public Builder setHasSentToSockets(boolean value) {
- return flag(HAS_SENT_TO_SOCKETS, value);
- }
+    public Builder setHasSentToSockets(boolean value) {
+      return flag(HAS_SENT_TO_SOCKETS, value);
+    }
 
-  public Builder setAdmitsSockets(boolean value) {
- return flag(ADMITS_SOCKETS, value);
- }
+    public Builder setAdmitsSockets(boolean value) {
+      return flag(ADMITS_SOCKETS, value);
+    }
 
-  public Builder setHasNoSocketHooks(boolean value) {
- return flag(HAS_NO_SOCKET_HOOKS, value);
- }
+    public Builder setHasNoSocketHooks(boolean value) {
+      return flag(HAS_NO_SOCKET_HOOKS, value);
+    }
 
-  public Builder setHasRandomId(boolean value) {
- return flag(HAS_RANDOM_ID, value);
- }
+    public Builder setHasRandomId(boolean value) {
+      return flag(HAS_RANDOM_ID, value);
+    }
 
-  public Builder setHostIsStopping(boolean value) {
- return flag(HOST_IS_STOPPING, value);
- }
+    public Builder setHostIsStopping(boolean value) {
+      return flag(HOST_IS_STOPPING, value);
+    }
 
-  public Builder setMayHaveChangedOthers(boolean value) {
- return flag(MAY_HAVE_CHANGED_OTHERS, value);
- }
+    public Builder setMayHaveChangedOthers(boolean value) {
+      return flag(MAY_HAVE_CHANGED_OTHERS, value);
+    }
 
-  public Builder setIsRepeat(boolean value) {
- return flag(IS_REPEAT, value);
- }
+    public Builder setIsRepeat(boolean value) {
+      return flag(IS_REPEAT, value);
+    }
 
-  public Builder setIsReadOnly(boolean value) {
- return flag(IS_READ_ONLY, value);
- }
+    public Builder setIsReadOnly(boolean value) {
+      return flag(IS_READ_ONLY, value);
+    }
 
-  public Builder setKnowsTime(boolean value) {
- return flag(KNOWS_TIME, value);
- }
+    public Builder setKnowsTime(boolean value) {
+      return flag(KNOWS_TIME, value);
+    }
 
-  public Builder setHasOutlivedKey(boolean value) {
- return flag(HAS_OUTLIVED_KEY, value);
- }
+    public Builder setHasOutlivedKey(boolean value) {
+      return flag(HAS_OUTLIVED_KEY, value);
+    }
 
-  public Builder setHostIsLate(boolean value) {
- return flag(HOST_IS_LATE, value);
- }
+    public Builder setHostIsLate(boolean value) {
+      return flag(HOST_IS_LATE, value);
+    }
 
-  public Builder setHolder(String value) {
- rare().setHolder(value);
- return this;
- }
+    public Builder setHolder(String value) {
+      rare().setHolder(value);
+      return this;
+    }
 
-  public Builder setLastEvent(long value) {
- rare().setLastEvent(value);
- return this;
- }
+    public Builder setLastEvent(long value) {
+      rare().setLastEvent(value);
+      return this;
+    }
 
-  public Builder setLastDeletedEvent(long value) {
- rare().setLastDeletedEvent(value);
- return this;
- }
+    public Builder setLastDeletedEvent(long value) {
+      rare().setLastDeletedEvent(value);
+      return this;
+    }
 
-  public Builder setCloses(SavedCloses value) {
- rare().setCloses(value);
- return this;
- }
+    public Builder setCloses(SavedCloses value) {
+      rare().setCloses(value);
+      return this;
+    }
 
-  public Builder setCloses(SavedCloses.Builder value) {
- rare().setCloses(value);
- return this;
- }
+    public Builder setCloses(SavedCloses.Builder value) {
+      rare().setCloses(value);
+      return this;
+    }
 
-  public Builder setWallMillis(long value) {
- rare().setWallMillis(value);
- return this;
- }
+    public Builder setWallMillis(long value) {
+      rare().setWallMillis(value);
+      return this;
+    }
 
-  public Builder addAllReadOnlyMethods(Iterable<String> value) {
- rare().addAllReadOnlyMethods(value);
- return this;
- }
+    public Builder addAllReadOnlyMethods(Iterable<String> value) {
+      rare().addAllReadOnlyMethods(value);
+      return this;
+    }
 
-  public Builder setKeyClockMillis(long value) {
- rare().setKeyClockMillis(value);
- return this;
- }
+    public Builder setKeyClockMillis(long value) {
+      rare().setKeyClockMillis(value);
+      return this;
+    }
 
-  public Builder setMovedTo(int value) {
- rare().setMovedTo(value);
- return this;
- }
+    public Builder setMovedTo(int value) {
+      rare().setMovedTo(value);
+      return this;
+    }
 
-  public Builder addAllFirstClockReadings(Iterable<Long> value) {
- rare().addAllFirstClockReadings(value);
- return this;
- }
+    public Builder addAllFirstClockReadings(Iterable<Long> value) {
+      rare().addAllFirstClockReadings(value);
+      return this;
+    }
 
-  public Builder setProgress(CallProgress value) {
- rare().setProgress(value);
- return this;
- }
+    public Builder setProgress(CallProgress value) {
+      rare().setProgress(value);
+      return this;
+    }
 
-  public Builder setProgress(CallProgress.Builder value) {
- rare().setProgress(value);
- return this;
- }
+    public Builder setProgress(CallProgress.Builder value) {
+      rare().setProgress(value);
+      return this;
+    }
 
-  public Builder setTransactionState(TransactionState value) {
- rare().setTransactionState(value);
- return this;
- }
+    public Builder setTransactionState(TransactionState value) {
+      rare().setTransactionState(value);
+      return this;
+    }
 
-  public Builder setAgeClockMillis(long value) {
- rare().setAgeClockMillis(value);
- return this;
- }
+    public Builder setAgeClockMillis(long value) {
+      rare().setAgeClockMillis(value);
+      return this;
+    }
 
-  public Builder setRefusalOfNames(String value) {
- rare().setRefusalOfNames(value);
- return this;
- }
-
+    public Builder setRefusalOfNames(String value) {
+      rare().setRefusalOfNames(value);
+      return this;
+    }
   }
 }
