@@ -90,13 +90,16 @@ public final class Lane implements Receiver {
     admit(client, invocation, CallSpans.endingAfter(invocation, answer));
   }
 
+  /** The same, for an answer that carries this tag. */
+  public void call(Client client, Invocation invocation, Answerable to, long tag) {
+    call(client, invocation, result -> to.answer(tag, result));
+  }
+
   private void admit(Client client, Invocation invocation, Consumer<Result> then) {
-    Consumer<Result> admitted =
-        calls.letIn(client, invocation.object(), invocation.mayWrite(), then);
+    Consumer<Result> admitted = calls.letIn(client, invocation.object(), then);
     if (admitted == null) {
       calls.admission.addWaiting(
-          calls.admission.beginWait(
-              client, invocation.object(), invocation.method(), invocation.mayWrite(), () -> {}),
+          calls.admission.beginWait(client, invocation.object(), invocation.method(), () -> {}),
           WaitingCall.of(
               invocation.arguments().size(), () -> admit(client, invocation, then), then));
     } else if (invocation.fromQuery() && invocation.key().isEmpty()) {

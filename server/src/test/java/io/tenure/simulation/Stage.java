@@ -132,8 +132,8 @@ final class Stage {
         call.toBuilder()
             .setId(-1)
             .setChosen(true)
-            .clearTimeLeftMillis()
-            .clearGivenUpWallMillis()
+            .setTimeLeftMillis(0)
+            .setGivenUpWallMillis(0)
             .build();
     network
         .outbox(Address.hostLane("b-host", 0))

@@ -7,6 +7,7 @@ import io.tenure.payload.WebCalls;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.ParameterForm;
 import io.tenure.wire.Call;
+import io.tenure.wire.CallBody;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Lengths;
@@ -24,13 +25,14 @@ public final class CallCheck {
 
   /** The answer to a call that cannot be taken, or null. */
   public static Reply.Builder refusalOf(Call call, Layout layout) {
-    if (!Lengths.fits(call.getObject())
-        || !Lengths.fits(call.getKey())
+    CallBody body = call.body();
+    if (!Lengths.fits(body.text(), 0, body.methodAt())
+        || !Lengths.fits(body.text(), body.keyAt(), body.text().length)
         || !Lengths.fits(call.getOrigin().getObject())
         || !Lengths.fits(call.getOrigin().getTransaction().getId().getRoot())) {
       return Replies.error(Status.BAD_REQUEST, "a name or a key is too long");
     }
-    if (!fitsKey(call.getRivalKey(), call)
+    if ((!call.getIsRivalTheMarker() && !fitsKey(call.getRivalKey(), call))
         || !fitsKey(call.getMarkerKey(), call)
         || !fitsKey(call.getTwinKey(), call)) {
       return Replies.error(Status.BAD_REQUEST, "the forms of the key do not belong together");
