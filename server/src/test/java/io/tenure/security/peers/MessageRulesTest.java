@@ -11,6 +11,7 @@ import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallerInfo;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.FlatMessage;
 import io.tenure.wire.FrameKinds;
 import io.tenure.wire.Load;
 import io.tenure.wire.MapChange;
@@ -39,7 +40,7 @@ class MessageRulesTest {
   @Test
   void everyKindOfMessage_hasARule() {
     for (FieldDescriptor kind : FrameKinds.getDescriptor().getFields()) {
-      Message example = FrameKinds.newBuilder().newBuilderForField(kind).build();
+      Message example = FlatMessage.of(FrameKinds.newBuilder().newBuilderForField(kind).build());
       assertThat(MessageRules.hasRuleFor(example.getClass()))
           .as("MessageRules needs a line that says who may send a %s", kind.getName())
           .isTrue();
