@@ -1,7 +1,7 @@
 // Happens: a and b are the only voters, and c dies while it catches up. a starts without its volume and b with an old disk. c's log proves that b's is old, yet the shard goes on from c's, without the last writes.
 // Should: both voters are known to have forgotten, so the shard waits for a's disk, and then has every write. With b's own disk (--control) it goes on at once.
 const { check, defect, control, say, sleep, together, until, Cluster, THREE_NODES, write, read, must, show, request } = require('./lib');
-const { copyDisk, outvoted, groupsAt } = require('./lib/voters');
+const { copyDisk, logBytes, outvoted, groupsAt } = require('./lib/voters');
 const fs = require('fs');
 
 check(async () => {
@@ -11,8 +11,7 @@ check(async () => {
   const add = async () => { await must(write(a, 'counter/x/add', { by: 1 })); total++; };
   await add();
   const shard = await cluster.shardOf('counter/x');
-  const log = node => `${node.data}/groups/${shard}/log`;
-  const bytesIn = node => fs.readdirSync(log(node)).reduce((sum, name) => sum + fs.readFileSync(`${log(node)}/${name}`).findLastIndex(Boolean), 0);
+  const bytesIn = node => logBytes(node, shard);
 
   await c.kill();
   await outvoted(c, a, 40);

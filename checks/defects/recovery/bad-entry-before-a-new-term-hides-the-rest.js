@@ -2,6 +2,7 @@
 // Should: promise 103: no loss "if one voter still has each write". (With --control the bit is one entry earlier.)
 const fs = require('fs');
 const { check, defect, control, say, sleep, until, Cluster, THREE_NODES, request, write, read, must, show } = require('./lib');
+const { completeLog } = require('../lib/logs');
 
 check(async () => {
   const cluster = await Cluster.start(THREE_NODES, { flags: ['--partitions', '1', '--warm-up=false'], heap: '512m' }), { a, b, c } = cluster;
@@ -25,6 +26,7 @@ check(async () => {
   await add(a, 40);
   await sleep(2500);
   await Promise.all([a.kill(), b.kill()]);
+  for (const node of [a, c]) completeLog(node, shard);
   const log = entriesOf(a), end = entriesOf(c).at(-1), at = log.findIndex(it => it.index === end.index && it.term === end.term);
   if (at < 0 || log[at + 1].term === end.term) throw new Error("no term begins just after c's log");
   const bad = log[control ? at - 1 : at], bytes = fs.readFileSync(bad.file);

@@ -3,6 +3,7 @@
 // Should: promise 103: no loss "if one voter still has each write". (--control leaves out the torn tail, or a's second bad entry.)
 const fs = require('fs');
 const { check, defect, control, say, sleep, until, Cluster, THREE_NODES, request, write, read, must, show } = require('./lib');
+const { syncedSizes, completeLog } = require('../lib/logs');
 
 const middle = process.argv.includes('--middle');
 
@@ -15,12 +16,13 @@ check(async () => {
     await must(write(a, 'counter/x/add', { by: 1 }));
     if (total % 10) continue;
     await sleep(200);
-    for (const node of cluster.nodes) offsets[node.id + total] = fs.statSync(logOf(node)).size - 20;
+    for (const node of cluster.nodes) offsets[node.id + total] = syncedSizes(node, shard)[logOf(node)] - 20;
     if (total === 20) await c.kill();
   }
   await sleep(2500);
   say('c was killed at a total of 20, and a and b are killed at 120');
   await Promise.all([a.kill(), b.kill()]);
+  for (const node of [a, b]) completeLog(node, shard);
 
   function flip(node, total) {
     const bytes = fs.readFileSync(logOf(node));

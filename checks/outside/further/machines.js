@@ -16,8 +16,8 @@ function setClock(node, millis) {
 /** Counts all that is in the node's folder now as synced. */
 function markSynced(node) {
   const machine = machineOf(node), notes = [];
-  fs.rmSync(`${machine}/files`, { recursive: true, force: true });
-  for (const folder of [`${machine}/files`, node.data]) fs.mkdirSync(folder, { recursive: true });
+  for (const name of ['files', 'former']) fs.rmSync(`${machine}/${name}`, { recursive: true, force: true });
+  for (const folder of [`${machine}/files`, `${machine}/former`, node.data]) fs.mkdirSync(folder, { recursive: true });
   (function visit(folder) {
     notes.push([idOf(folder), 0, 0, ...listing(folder)].join(' '));
     for (const [kind, id, name] of listing(folder).map(entry => entry.split('/'))) {
@@ -28,9 +28,24 @@ function markSynced(node) {
   fs.writeFileSync(`${machine}/synced`, `${notes.join('\n')}\n`);
 }
 
+/** Undoes each unsynced write to a file, wholly or in some of its sectors. Returns how many bytes of earlier data are back. */
+function undoOverwrites(machine, id, bytes, dice) {
+  let broughtBack = 0;
+  for (const name of fs.readdirSync(`${machine}/former`).filter(it => it.startsWith(`${id}_`)).sort().reverse()) {
+    const former = fs.readFileSync(`${machine}/former/${name}`), offset = Number(name.split('_')[2]), isTorn = dice.chance(0.5);
+    for (let at = 0; at < former.length && offset + at < bytes.length; at += 512) {
+      const sector = former.subarray(at, at + 512);
+      if (isTorn && dice.chance(0.5)) continue;
+      sector.copy(bytes, offset + at);
+      if (sector.some(Boolean)) broughtBack += sector.length;
+    }
+  }
+  return broughtBack;
+}
+
 /** Leaves what a disk may hold after a power loss. `names` says which unsynced changes to folders survive: none, all, or those of some folders. */
 function dropUnsynced(node, names, dice) {
-  const machine = machineOf(node), synced = new Map(), present = new Map(), made = new Map(), dropped = { bytes: 0, folders: 0, overtaken: 0 };
+  const machine = machineOf(node), synced = new Map(), present = new Map(), made = new Map(), dropped = { bytes: 0, overwritten: 0, folders: 0, overtaken: 0 };
   for (const line of fs.readFileSync(`${machine}/synced`, 'utf8').split('\n').slice(0, -1)) {
     const [id, began, size, ...entries] = line.split(' ');
     if (synced.get(id)?.began > Number(began)) dropped.overtaken++; // syncs of one file may end out of order
@@ -48,6 +63,7 @@ function dropUnsynced(node, names, dice) {
       const source = present.get(child) ?? `${machine}/files/${child}`;
       if (!fs.existsSync(source)) continue; // it was deleted while its folder was being synced
       const bytes = fs.readFileSync(source), safe = Math.min(bytes.length, synced.get(child)?.size ?? 0), some = safe + dice.below(bytes.length - safe + 1);
+      dropped.overwritten += undoOverwrites(machine, child, bytes, dice);
       dropped.bytes += bytes.length - safe;
       fs.writeFileSync(`${to}/${name}`, dice.pick([() => bytes.subarray(0, safe), () => bytes.subarray(0, safe), () => bytes.subarray(0, some), () => bytes.fill(0, safe, some)])());
       made.set(child, `${to}/${name}`);

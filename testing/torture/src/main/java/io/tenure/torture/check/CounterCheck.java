@@ -2,7 +2,9 @@ package io.tenure.torture.check;
 
 import static io.tenure.torture.history.Promise.AT_MOST_ONCE;
 import static io.tenure.torture.history.Promise.LINEARIZABLE;
+import static io.tenure.torture.history.Promise.SAVED;
 
+import io.tenure.torture.history.Entry.Call;
 import java.util.Arrays;
 import java.util.List;
 
@@ -17,6 +19,7 @@ final class CounterCheck {
             .map(operation -> Sighting.of(operation, operation.result().asLong(-1)))
             .toList();
     VersionCheck.check(sightings, verdict);
+    checkAudits(sightings, verdict);
 
     long[] acknowledgedValues =
         sightings.stream().filter(Sighting::writes).mapToLong(Sighting::version).sorted().toArray();
@@ -40,6 +43,20 @@ final class CounterCheck {
           "the value is higher than the adds explain: one applied twice, or though it was refused",
           sighting.evidence())) {
         return;
+      }
+    }
+  }
+
+  /** Later adds may have made a lost add's value again, but then the total is still too low. */
+  private static void checkAudits(List<Sighting> sightings, Verdict verdict) {
+    for (Sighting audit : sightings) {
+      if (audit.evidence() instanceof Call call && call.purpose() == Call.Purpose.AUDIT) {
+        long adds =
+            sightings.stream()
+                .filter(it -> it.writes() && it.untilMicros() < audit.fromMicros())
+                .count();
+        verdict.require(
+            SAVED, adds <= audit.version(), "more adds were acknowledged than the total has", call);
       }
     }
   }

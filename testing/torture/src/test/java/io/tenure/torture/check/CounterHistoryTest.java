@@ -80,6 +80,14 @@ class CounterHistoryTest {
   }
 
   @Test
+  void acknowledgedAddWhoseValueIsMadeAgain_wasNotSaved() {
+    add(1, 2).returns("1");
+    add(3, 4).returns("1");
+    get(5, 6).as(Purpose.AUDIT).returns("1");
+    assertThat(story.broken()).contains(SAVED);
+  }
+
+  @Test
   void twoAddsReturningOneValue_wereNotFenced() {
     add(1, 4).returns("1");
     add(2, 3).returns("1");
