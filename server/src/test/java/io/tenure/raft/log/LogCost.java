@@ -1,12 +1,12 @@
 package io.tenure.raft.log;
 
 import com.google.protobuf.ByteString;
-import com.sun.management.OperatingSystemMXBean;
 import io.tenure.kv.Folders;
 import io.tenure.raft.FailureLatch;
 import io.tenure.raft.core.Entry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
 
 /**
  * Measures what one node's logs cost, for journal/node-log.md. Its argument is a folder.
@@ -68,7 +69,7 @@ final class LogCost {
     }
   }
 
-  /** Counts the CPU of all threads but this one. */
+  /** Counts the CPU of all Java threads but this one, and so leaves out the compiler. */
   private String measure() {
     drive(WARM_UP_MILLIS);
     waitsNanos.clear();
@@ -87,8 +88,11 @@ final class LogCost {
   }
 
   private static long othersCpuNanos() {
-    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime()
-        - ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    return LongStream.of(threads.getAllThreadIds())
+        .filter(id -> id != Thread.currentThread().threadId())
+        .map(threads::getThreadCpuTime)
+        .sum();
   }
 
   private void drive(int millis) {
