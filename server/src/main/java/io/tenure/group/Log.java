@@ -1,6 +1,7 @@
 package io.tenure.group;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import java.util.List;
 
 /** The group's replicated log. */
@@ -11,6 +12,11 @@ public interface Log {
    * order proposed, but any may be dropped without a word: whoever needs one asks again.
    */
   void propose(ByteString entry);
+
+  /** The same, for an entry that is encoded straight into the array that the log then keeps. */
+  default void propose(MessageLite entry) {
+    propose(entry.toByteString());
+  }
 
   /**
    * A time, by the machine's loop, at which this replica already had every entry that it has

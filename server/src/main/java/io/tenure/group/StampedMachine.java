@@ -3,8 +3,10 @@ package io.tenure.group;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Message;
+import com.google.protobuf.MessageLite;
 import io.tenure.wire.Address;
 import io.tenure.wire.Formats;
+import io.tenure.wire.LargeMessages;
 import io.tenure.wire.ShardEntry;
 import java.io.IOException;
 import java.util.List;
@@ -40,7 +42,19 @@ public final class StampedMachine implements Machine {
         new Log() {
           @Override
           public void propose(ByteString entry) {
-            parts.log().propose(stamped(entry, Math.max(loggedFormat, mappedFormat.getAsInt())));
+            parts.log().propose(LargeMessages.inOnePiece(stamp().toByteString().concat(entry)));
+          }
+
+          @Override
+          public void propose(MessageLite entry) {
+            parts.log().propose(LargeMessages.encode(stamp(), entry));
+          }
+
+          private ShardEntry stamp() {
+            int format = Math.max(loggedFormat, mappedFormat.getAsInt());
+            return format == Formats.FIRST
+                ? ShardEntry.getDefaultInstance()
+                : ShardEntry.newBuilder().setFormat(format).build();
           }
 
           @Override
@@ -62,12 +76,6 @@ public final class StampedMachine implements Machine {
                 stamping,
                 parts.loop(),
                 parts.outbox()));
-  }
-
-  private static ByteString stamped(ByteString entry, int format) {
-    return format == Formats.FIRST
-        ? entry
-        : ShardEntry.newBuilder().setFormat(format).build().toByteString().concat(entry);
   }
 
   private static int formatOf(ByteString entry) {

@@ -120,6 +120,11 @@ public final class Transport {
     this.lossyRoutes = new LossyRoutes(this, loop);
   }
 
+  /** The loop of the links, for logic that should share their thread. It must never block. */
+  public Loop loop() {
+    return new NettyLoop(loop);
+  }
+
   public OlderPeers olderPeers() {
     return handshakes.olderPeers;
   }

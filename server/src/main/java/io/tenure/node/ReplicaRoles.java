@@ -72,7 +72,9 @@ final class ReplicaRoles {
             new ThreadLoop("map-confirmation"),
             MapConfirmationClient::new);
     var migration = new FileMigration(data, transport.requiredFormat);
-    this.replicas = new Replicas(options.id, settings, transport::outbox, confirmations, migration);
+    this.replicas =
+        new Replicas(
+            options.id, settings, transport.loop(), transport::outbox, confirmations, migration);
     transport.register(Address.raft(options.id), replicas);
     wiring.memory.count(replicas::bufferedBytes);
     this.deadLetters = new DeadLetterMeter(options.id, replicas::status, wiring.meters);

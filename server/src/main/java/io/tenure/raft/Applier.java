@@ -13,7 +13,6 @@ import io.tenure.raft.snapshot.CheckpointFiles;
 import io.tenure.wire.Address;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -25,8 +24,8 @@ import java.util.function.Consumer;
  * which the machine's loop does in the order given.
  */
 final class Applier implements Listener, AutoCloseable {
-  /** The machine's messages and timers get their turns, however long a replay is. */
-  private static final long TURN_NANOS = Duration.ofMillis(1).toNanos();
+  /** Messages, timers and other groups' commits get their turns, however long a replay is. */
+  private static final long TURN_NANOS = 200_000;
 
   private interface Work {
     void run() throws IOException;
@@ -40,6 +39,7 @@ final class Applier implements Listener, AutoCloseable {
   private final CommittedLog committed;
   private final Queue<Step> steps = new ConcurrentLinkedQueue<>();
   private final Drain drain;
+  private final ApplyPace pace;
   private final Path tableFolder;
 
   private volatile RocksTable table;
@@ -61,6 +61,7 @@ final class Applier implements Listener, AutoCloseable {
     this.context = engine.context;
     this.committed = new CommittedLog(log);
     this.drain = new Drain(context.runner()::execute, this::takeATurn);
+    this.pace = new ApplyPace(context.loop(), drain::schedule);
     this.tableFolder = context.folder().resolve("table");
     openTable();
   }
@@ -104,11 +105,12 @@ final class Applier implements Listener, AutoCloseable {
   @Override
   public void committed(long lastIndex, List<Entry> inMemory) {
     committed.extendTo(lastIndex, inMemory);
-    drain.schedule();
+    pace.committed(committed.heldBytes());
   }
 
   @Override
   public void leaderChanged(String node, long term) {
+    pace.follows(!node.isEmpty() && !node.equals(context.shared().node()));
     inTurn(() -> tellLeader(node, term));
   }
 

@@ -1,7 +1,6 @@
 package io.tenure.raft;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.group.Log;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -123,15 +122,8 @@ final class Proposals implements Log, AutoCloseable {
     pending.add(added);
     pendingBytes.addAndGet(added.bytes);
     entriesArrive();
-    untaken.add(new Proposal(inOnePiece(entry), added));
+    untaken.add(new Proposal(entry, added));
     onProposed.run();
-  }
-
-  /** A machine reads an entry that is in pieces far more slowly. */
-  private static ByteString inOnePiece(ByteString entry) {
-    return entry.asReadOnlyByteBufferList().size() == 1
-        ? entry
-        : UnsafeByteOperations.unsafeWrap(entry.toByteArray());
   }
 
   private boolean isFull() {

@@ -3,7 +3,7 @@ package io.tenure.raft;
 import com.google.protobuf.Message;
 import io.tenure.group.Machine;
 import io.tenure.kv.Rocks;
-import io.tenure.loop.ThreadLoop;
+import io.tenure.loop.Loop;
 import io.tenure.raft.snapshot.CheckpointSender;
 import io.tenure.wire.Address;
 import io.tenure.wire.Outbox;
@@ -46,7 +46,6 @@ public final class Replicas implements Receiver, AutoCloseable {
   public record Settings(
       Path folder, long checkpointBytes, long cacheBytes, Duration shrinkAfter) {}
 
-  private final ThreadLoop raftLoop;
   private final NodeResources shared;
   private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
   private final Map<Integer, CompletableFuture<Void>> removals = new HashMap<>();
@@ -57,15 +56,17 @@ public final class Replicas implements Receiver, AutoCloseable {
   /**
    * Starts no replica yet.
    *
+   * @param raftLoop runs the Raft of all groups, and must outlast {@link #close}. On the thread of
+   *     the links, a message wakes no second thread on its way in or out.
    * @param outboxes gives the outbox that sends from an address
    */
   public Replicas(
       String node,
       Settings settings,
+      Loop raftLoop,
       Function<Address, Outbox> outboxes,
       MapConfirmer mapConfirmer,
       Migration migration) {
-    raftLoop = new ThreadLoop(node + "-raft-loop");
     shared =
         new NodeResources(
             node,
@@ -214,7 +215,6 @@ public final class Replicas implements Receiver, AutoCloseable {
     }
     replicas.values().stream().map(Replica::stop).toList().forEach(CompletableFuture::join);
     removals.values().forEach(CompletableFuture::join);
-    raftLoop.close();
     shared.checkpointSender().close();
     shared.background().shutdown();
     try {

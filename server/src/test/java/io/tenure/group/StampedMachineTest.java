@@ -61,6 +61,18 @@ class StampedMachineTest {
   }
 
   @Test
+  void aMessageIsProposed_itGetsTheSameStamp_inOneArray() {
+    for (int format : new int[] {FIRST, NEWEST}) {
+      ByteString expected = proposedIn(format, ENTRY);
+
+      log.propose(ShardEntry.newBuilder().setTerm(7).build());
+
+      assertThat(logged.getLast()).isEqualTo(expected);
+      assertThat(logged.getLast().asReadOnlyByteBufferList()).hasSize(1);
+    }
+  }
+
+  @Test
   void leadersMapIsBehindItsLog_theStampDoesNotFall() throws IOException {
     machine.apply(1, proposedIn(NEWEST, ENTRY));
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.kv.Folders;
 import io.tenure.kv.RocksTable;
+import io.tenure.loop.ThreadLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.Timeouts;
@@ -17,9 +18,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -58,6 +61,7 @@ final class Group implements AutoCloseable {
   private final Map<String, Notebook> notebooks = new ConcurrentHashMap<>();
   private final Map<String, Integer> numbers = new HashMap<>(Map.of("a", 0, "b", 0, "c", 0));
   private final Set<Path> frozenDisks = ConcurrentHashMap.newKeySet();
+  private final Queue<ThreadLoop> loops = new ConcurrentLinkedQueue<>();
   private int lastNumber;
   private Placement placement = new Placement(id, List.of("a", "b", "c"), false, 1);
 
@@ -116,7 +120,9 @@ final class Group implements AutoCloseable {
                 network.outbox(from).send(to, message);
               }
             };
-    nodes.put(node, new Replicas(node, settings, outboxes, _ -> coordinators, _ -> {}));
+    var loop = new ThreadLoop(node + "-raft-loop");
+    loops.add(loop);
+    nodes.put(node, new Replicas(node, settings, loop, outboxes, _ -> coordinators, _ -> {}));
     network.listen(Address.raft(node), nodes.get(node));
     place(node, placement);
   }
@@ -364,6 +370,7 @@ final class Group implements AutoCloseable {
   @Override
   public void close() {
     stop(nodes.keySet().toArray(String[]::new));
+    loops.forEach(ThreadLoop::close);
     network.close();
   }
 }

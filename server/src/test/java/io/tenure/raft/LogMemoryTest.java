@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,19 +41,26 @@ class LogMemoryTest {
   void followerReturnsAfterLargeEntries_theLeaderReadsOnlyAFewAtATime() {
     group.stop("c");
     writeEntries();
-    Engine leader = group.insides("a").orElseThrow().engine();
-    Map<String, SendBudget.Account> accounts = Internals.field(leader.links, "accounts");
-    var mostBytes = new AtomicLong();
+    Object raft = group.insides("a").orElseThrow().engine().raft;
+    Object feeds =
+        Internals.field(Internals.field(Internals.field(raft, "roles"), "leading"), "feeds");
+    Object feed =
+        Internals.<List<?>>field(feeds, "all").stream()
+            .filter(it -> Internals.<ReplicaId>field(it, "peer").node().equals("c"))
+            .findFirst()
+            .orElseThrow();
+    // The appends themselves are counted, and not what the budget believes of them.
+    Collection<?> unanswered = Internals.field(Internals.field(feed, "window"), "unanswered");
+    var most = new AtomicInteger();
     group.network.queueEntriesFor(Duration.ofMillis(100));
     group.network.tamper(
         message -> {
-          mostBytes.accumulateAndGet(
-              Internals.<Long>field(accounts.get("c"), "heldBytes"), Math::max);
+          most.accumulateAndGet(unanswered.size(), Math::max);
           return message;
         });
     group.start("c");
     group.awaitAllSavedOn("c");
-    assertThat(mostBytes.get()).isBetween((long) ENTRY_BYTES, (long) BUDGET_BYTES);
+    assertThat(most.get()).isBetween(1, BUDGET_BYTES / ENTRY_BYTES);
   }
 
   @Test

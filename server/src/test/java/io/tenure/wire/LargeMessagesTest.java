@@ -10,6 +10,8 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class LargeMessagesTest {
+  private static final ShardEntry STAMP = ShardEntry.newBuilder().setFormat(5).build();
+
   private final Random random = new Random(1);
 
   @Test
@@ -19,20 +21,21 @@ class LargeMessagesTest {
       commit.addEvents(noise(bytes)).addEvents(noise(bytes).concat(noise(1000)));
     }
 
-    assertThat(LargeMessages.encode(commit.build()).equals(commit.build().toByteString())).isTrue();
+    ByteString usual = STAMP.toByteString().concat(commit.build().toByteString());
+    assertThat(LargeMessages.encode(STAMP, commit.build()).equals(usual)).isTrue();
   }
 
   @Test
-  void valuesAreLarge_theyAreNotCopied() {
+  void valuesAreLarge_theyAreCopiedOnce_intoOneArray() {
     ProtoCommit commit =
         ProtoCommit.newBuilder().addEvents(noise(8 << 20)).addEvents(noise(8 << 20)).build();
     var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     long beforeBytes = threads.getCurrentThreadAllocatedBytes();
 
-    ByteString encoded = LargeMessages.encode(commit);
+    ByteString encoded = LargeMessages.inOnePiece(LargeMessages.encode(STAMP, commit));
 
     long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - beforeBytes;
-    assertThat(allocatedBytes).isLessThan(encoded.size() / 4);
+    assertThat(allocatedBytes).isLessThan(encoded.size() + encoded.size() / 4);
   }
 
   private ByteString noise(int length) {

@@ -1,12 +1,8 @@
 package io.tenure.raft.core;
 
-import java.time.Duration;
 
 /** Tells the {@link Listener} what has been decided, and lets go of entries that it has had. */
 final class Delivery {
-  /** Nobody waits for a follower to apply, and much of the cost is in waking up to cold caches. */
-  private static final long FOLLOWERS_INTERVAL_NANOS = Duration.ofMillis(40).toNanos();
-
   /** A follower keeps so much that is not committed yet. Less is not worth reading twice. */
   private static final long MOST_UNCOMMITTED_BYTES = 8 << 20;
 
@@ -17,31 +13,23 @@ final class Delivery {
   private final ReplicaLog log;
   private final Listener listener;
   private long deliveredIndex;
-  private long dueNanos;
   private String toldLeader = "";
   private long toldTerm;
 
-  Delivery(Seat seat, Listener listener, long nowNanos) {
+  Delivery(Seat seat, Listener listener) {
     this.seat = seat;
     this.log = seat.log();
     this.listener = listener;
-    this.dueNanos = nowNanos;
-  }
-
-  /** A heartbeat may be the last word for a while. */
-  void hurry(long nowNanos) {
-    dueNanos = nowNanos;
   }
 
   /** A machine hears that it no longer leads before it is given another leader's entries. */
-  void deliver(Roles roles, long nowNanos) {
+  void deliver(Roles roles) {
     deliveredIndex = Math.max(deliveredIndex, log.checkpoint().index());
     tellLeader(roles);
     long index = Math.min(log.committedIndex(), log.syncedIndex());
-    if (index > deliveredIndex && (roles.following == null || nowNanos - dueNanos >= 0)) {
+    if (index > deliveredIndex) {
       listener.committed(index, log.tail.between(deliveredIndex + 1, index));
       deliveredIndex = index;
-      dueNanos = nowNanos + FOLLOWERS_INTERVAL_NANOS;
       tellLeader(roles);
     }
     if (roles.leading == null) {

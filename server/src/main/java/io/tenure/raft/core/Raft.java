@@ -50,7 +50,7 @@ public final class Raft {
     var mail = new Mail(peers, id.firstCallId, nowNanos);
     seat = new Seat(id.self, id.electionNanos, ballot, log, mail, disk, peers);
     roles = new Roles(seat, id.founders);
-    delivery = new Delivery(seat, listener, nowNanos);
+    delivery = new Delivery(seat, listener);
     // The file with its term may have been lost.
     ballot.raiseTo(log.outline.end().term());
   }
@@ -68,7 +68,7 @@ public final class Raft {
     }
     seat.mail().send();
     log.write(leading == null ? 0 : leading.syncDelayNanos());
-    delivery.deliver(roles, nowNanos);
+    delivery.deliver(roles);
     return waitNanos;
   }
 
@@ -86,19 +86,12 @@ public final class Raft {
   public boolean called(ReplicaId sender, Checked checked, long nowNanos) {
     return switch (checked.call().getKind()) {
       case HEARTBEAT, APPEND, INSTALL_CHECKPOINT ->
-          roles.tryToFollow(sender, checked.call()) && takeFromLeader(checked, nowNanos);
+          roles.tryToFollow(sender, checked.call()) && roles.following.take(checked, nowNanos);
       case PRE_VOTE -> roles.askedForPreVote(sender, checked);
       case VOTE -> roles.askedForVote(sender, checked);
       case STAND_NOW -> roles.toldToStand(checked.call(), nowNanos);
       default -> false;
     };
-  }
-
-  private boolean takeFromLeader(Checked checked, long nowNanos) {
-    if (checked.call().getKind() == Call.Kind.HEARTBEAT) {
-      delivery.hurry(nowNanos);
-    }
-    return roles.following.take(checked, nowNanos);
   }
 
   /** Says no to a request for a vote or a pre-vote, without heeding it in any way. */

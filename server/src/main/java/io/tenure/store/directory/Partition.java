@@ -173,8 +173,7 @@ public final class Partition implements Machine {
 
   private void propose() {
     if (leadership.leads()) {
-      log.propose(
-          nextEntry.setTerm(leadership.term()).setNumber(nextNumber++).build().toByteString());
+      log.propose(nextEntry.setTerm(leadership.term()).setNumber(nextNumber++).build());
     }
     nextEntry.clear();
   }

@@ -7,7 +7,6 @@ import io.tenure.loop.Pacer;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult.Pace;
 import io.tenure.wire.Command;
-import io.tenure.wire.LargeMessages;
 import io.tenure.wire.ShardEntry;
 import io.tenure.wire.TrialLease;
 import java.time.Duration;
@@ -179,7 +178,7 @@ final class ProposalBatcher {
   private void propose() {
     pacer.restFor(Duration.ofNanos(entryPace.intervalNanos()));
     latency.proposed(next.getNumber(), loop.nanoTime());
-    log.propose(LargeMessages.encode(next.setTerm(leadership.term()).build()));
+    log.propose(next.setTerm(leadership.term()).build());
     next.clearCommands().clearTrialLeases().setNumber(next.getNumber() + 1);
     nextBytes = 0;
   }
