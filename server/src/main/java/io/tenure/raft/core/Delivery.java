@@ -1,6 +1,5 @@
 package io.tenure.raft.core;
 
-
 /** Tells the {@link Listener} what has been decided, and lets go of entries that it has had. */
 final class Delivery {
   /** A follower keeps so much that is not committed yet. Less is not worth reading twice. */

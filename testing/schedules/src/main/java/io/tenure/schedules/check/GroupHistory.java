@@ -55,6 +55,10 @@ public final class GroupHistory {
   private final Map<ReplicaId, Long> lastAppendedIndexes = new HashMap<>();
   private final NavigableSet<Long> changesOfVoters = new TreeSet<>();
   private final Map<Node, Long> closedNanos = new HashMap<>();
+
+  /** The voters whose disks were replaced while no other voter had as high a log. */
+  private final List<Replica> lostLogs = new ArrayList<>();
+
   private List<String> lastThreeVoters = List.of();
   private long committedIndex;
   private long committedBytes;
@@ -136,10 +140,37 @@ public final class GroupHistory {
 
   /**
    * Whether a quorum of the voters has yet to catch up on its present disks. They may all have
-   * started empty, and P6 then lets the group wait for an operator.
+   * started empty, and P6 then lets the group wait for an operator. So it does if a restarted voter
+   * had yet to catch up with a log, and the only disk that had that log has been emptied.
    */
   public boolean mayWaitForAnOperator() {
-    return !voters.areInEveryQuorum(filledNanos.keySet());
+    return !voters.areInEveryQuorum(filledNanos.keySet())
+        || lostLogs.stream().anyMatch(this::isStillAwaited);
+  }
+
+  private boolean isStillAwaited(Replica lost) {
+    return !filledNanos.containsKey(lost.peer) && lost.leftBehind.stream().anyMatch(this::isBehind);
+  }
+
+  private boolean isBehind(Replica replica) {
+    return running.contains(replica)
+        && voters.all().contains(replica.peer)
+        && !letInNanos.containsKey(replica.peer);
+  }
+
+  void diskReplaced(Node node) {
+    holders.remove(node.id());
+    filledNanos.keySet().removeIf(peer -> peer.node().equals(node.id()));
+    Replica last = latestReplicas.get(node.id());
+    if (last != null && voters.all().contains(last.peer) && hasTheOnlyHighestLog(last)) {
+      lostLogs.add(last);
+    }
+  }
+
+  private boolean hasTheOnlyHighestLog(Replica replica) {
+    return latestReplicas.values().stream()
+        .filter(other -> !other.equals(replica) && voters.all().contains(other.peer))
+        .allMatch(other -> other.logEnd().isBelow(replica.logEnd()));
   }
 
   /** How many changes of voters have been committed that some present voter has not been sent. */
@@ -219,6 +250,8 @@ public final class GroupHistory {
   }
 
   void processEnded(Node node) {
+    List<Replica> behind = running.stream().filter(this::isBehind).toList();
+    running.stream().filter(it -> it.node.equals(node)).forEach(it -> it.leftBehind = behind);
     running.removeIf(replica -> replica.node.equals(node));
     letInNanos.keySet().removeIf(peer -> peer.node().equals(node.id()));
   }

@@ -76,10 +76,7 @@ public final class Observer {
 
   /** The node's disk has been emptied or rolled back. What it now holds shows when it starts. */
   public void diskReplaced(Node node) {
-    for (GroupHistory group : groups.values()) {
-      group.holders.remove(node.id());
-      group.filledNanos.keySet().removeIf(peer -> peer.node().equals(node.id()));
-    }
+    groups.values().forEach(group -> group.diskReplaced(node));
   }
 
   /**

@@ -2,10 +2,12 @@ package io.tenure.schedules.check;
 
 import io.tenure.raft.ReplicaId;
 import io.tenure.raft.core.Entry;
+import io.tenure.raft.core.Position;
 import io.tenure.raft.core.Raft;
 import io.tenure.schedules.cluster.Node;
 import io.tenure.schedules.jvm.Clock;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** One replica's Raft, from its start until it is closed or its process ends. */
@@ -31,6 +33,9 @@ final class Replica {
   /** The latest checkpoint that it has begun to fetch, or null. */
   CheckpointTransfer transfer;
 
+  /** The replicas that were running and had yet to catch up when its process ended. */
+  List<Replica> leftBehind = List.of();
+
   boolean hasMachine;
   boolean isFetchingCheckpoint;
 
@@ -43,6 +48,10 @@ final class Replica {
 
   long term() {
     return raft.term();
+  }
+
+  Position logEnd() {
+    return raft.log().end();
   }
 
   @Override
