@@ -1,0 +1,37 @@
+package io.tenure.runtime;
+
+/**
+ * One run of an object's code, as {@link Turns} sees it. After {@link #run}, exactly one of {@link
+ * #finished} and {@link #abandoned} is called, on the loop. A task that is {@link Turns#REFUSED} is
+ * finished without having run.
+ */
+public abstract class TurnTask {
+  /** The type and method, so that code which is known to be slow can be kept apart. */
+  public abstract String kind();
+
+  public abstract Ticket.Mode mode();
+
+  /** It may make an object, so only a turn that has to wait should be asked, and on the loop. */
+  public abstract Ticket ticket();
+
+  /**
+   * Runs the code, on any thread.
+   *
+   * @param nowNanos a reading of the loop's clock, taken on this thread just before
+   */
+  public abstract Outcome run(long nowNanos);
+
+  /**
+   * The code is no longer running.
+   *
+   * @param ranNanos how long {@link #run} took, or 0 if it was not called
+   * @param nowNanos a reading of the loop's clock, taken after that
+   */
+  public abstract void finished(Outcome outcome, long ranNanos, long nowNanos);
+
+  /**
+   * The code ran past its time limit and could not be stopped, so whatever it can reach must be
+   * given up.
+   */
+  public abstract void abandoned();
+}
