@@ -38,7 +38,7 @@ public final class Tiers implements ExecutionCondition {
           # Other threads, among them RocksDB's, and other processes
           | java/lang/Thread.(ofPlatform|ofVirtual) | java/util/concurrent/Executors
           | .*/CompletableFuture.(run|supply)Async | java/lang/ProcessBuilder
-          | io/tenure/.*/(ThreadLoop|HostLoop|Rocks)
+          | io/tenure/.*/(ThreadLoop|LoopPool|HostLoop|Rocks)
           # Real sockets
           | java/net/(Server)?Socket | com/sun/net/httpserver/.* | .*/MultiThreadIoEventLoopGroup
           """,

@@ -1,5 +1,6 @@
 package io.tenure.junit;
 
+import io.tenure.runtime.Turns;
 import static java.util.Comparator.comparingLong;
 
 import com.google.protobuf.Message;
@@ -115,7 +116,7 @@ final class LocalCluster {
                 () -> layout,
                 new CompositeMeterRegistry()),
             types,
-            (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get())),
+            Turns.unwatchedOn(loop),
             IdleRelease.after(Duration.ofDays(3650)),
             MemoryBudget.of(Runtime.getRuntime()::maxMemory),
             this::route,

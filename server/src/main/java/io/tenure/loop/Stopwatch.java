@@ -39,7 +39,7 @@ public final class Stopwatch {
     }
   }
 
-  /** A piece of work that has begun. */
+  /** A piece of work that has begun, or that is due to begin then. */
   public record Lap(Worker worker, long startedNanos) {}
 
   /** A piece of work that has ended, after 10 ms or more. */
@@ -66,20 +66,36 @@ public final class Stopwatch {
   }
 
   public void start() {
-    startFor(Worker.current());
-  }
-
-  /** Times a piece of work that another thread is expected to do. */
-  public void startFor(Worker worker) {
-    lap = new Lap(worker, System.nanoTime());
+    startAt(Worker.current(), System.nanoTime());
   }
 
   public void stop() {
-    Lap ended = lap;
+    end(System.nanoTime());
     lap = null;
-    long nanos = ended == null ? 0 : System.nanoTime() - ended.startedNanos;
-    if (nanos >= SLOW_NANOS) {
-      slowLaps.offer(new SlowLap(ended.worker, nanos));
+  }
+
+  void startAt(Worker worker, long nanos) {
+    lap = new Lap(worker, nanos);
+  }
+
+  /** Ends a piece of work. The next counts from when it is due, which may be in the future. */
+  void restart(Worker worker, long nowNanos, long dueNanos) {
+    end(nowNanos);
+    startAt(worker, dueNanos);
+  }
+
+  /** The next piece of work begins, perhaps before it was due. */
+  void startUnlessDue(Worker worker, long nowNanos) {
+    Lap next = lap;
+    if (next == null || next.startedNanos - nowNanos > 0) {
+      startAt(worker, nowNanos);
+    }
+  }
+
+  private void end(long nowNanos) {
+    Lap ended = lap;
+    if (ended != null && nowNanos - ended.startedNanos >= SLOW_NANOS) {
+      slowLaps.offer(new SlowLap(ended.worker, nowNanos - ended.startedNanos));
     }
   }
 

@@ -63,7 +63,7 @@ public final class GatheringOutbox implements Outbox {
       sendAll();
     } else if (!scheduled) {
       scheduled = true;
-      loop.execute(endOfPass);
+      loop.atEndOfPass(endOfPass);
     }
   }
 

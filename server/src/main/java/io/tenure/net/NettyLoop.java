@@ -1,29 +1,40 @@
 package io.tenure.net;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.netty.channel.EventLoop;
-import io.tenure.loop.SystemLoop;
+import io.netty.channel.IoEventLoopGroup;
+import io.tenure.loop.CarriedLoop;
+import io.tenure.loop.LoopPool;
+import java.util.function.LongSupplier;
 
-/** Lets protocol logic share a thread with the sockets that it serves. */
-public record NettyLoop(EventLoop events) implements SystemLoop {
-  @Override
-  public void execute(Runnable task) {
-    events.execute(() -> run(task));
+/** A loop with sockets, which protocol logic shares with the Netty handlers that serve them. */
+public final class NettyLoop extends CarriedLoop {
+  private final CarriedEventLoop events;
+  private final SocketPoller sockets;
+
+  NettyLoop(LoopPool pool, IoEventLoopGroup group) {
+    super(pool);
+    events = new CarriedEventLoop(this, group);
+    sockets = events.sockets;
+    start(sockets);
   }
 
-  @Override
-  public void after(long delayNanos, Runnable task) {
-    events.schedule(() -> run(task), delayNanos, NANOSECONDS);
+  /** For an event loop that {@link Sockets} has made. */
+  public static NettyLoop of(EventLoop events) {
+    return ((CarriedEventLoop) events).loop;
   }
 
-  /** Netty would log a task's exception, or hide it, and carry on with half-changed state. */
-  private static void run(Runnable task) {
-    try {
-      task.run();
-    } catch (RuntimeException | Error bug) {
-      Thread thread = Thread.currentThread();
-      thread.getUncaughtExceptionHandler().uncaughtException(thread, bug);
-    }
+  /** The same loop, as Netty knows it. */
+  public EventLoop events() {
+    return events;
+  }
+
+  /**
+   * Says how long the loop, when it is busy, may leave its sockets unread. That is asked on the loop.
+   *
+   * @param mayDelayTasks whether its timers and other threads' tasks may wait for a poll that is
+   *     under a millisecond away. Its answers then go out in the same pass in which it reads.
+   */
+  public void allowPauses(LongSupplier patienceNanos, boolean mayDelayTasks) {
+    execute(() -> sockets.allowPauses(patienceNanos, mayDelayTasks));
   }
 }

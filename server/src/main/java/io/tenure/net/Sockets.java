@@ -1,5 +1,8 @@
 package io.tenure.net;
 
+import io.tenure.loop.LoopPool;
+import java.util.function.Supplier;
+import io.netty.channel.IoEventLoop;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
@@ -54,39 +57,27 @@ public final class Sockets {
 
   private Sockets() {}
 
-  public static EventLoopGroup newLoops(String name, int threads) {
-    return new MultiThreadIoEventLoopGroup(
-        threads, new DefaultThreadFactory(name, true), polling());
+  /** Each of these loops has a thread to itself. */
+  public static EventLoopGroup newLoops(String name, int count) {
+    return newLoops(
+        count, () -> new LoopPool(name, 1, (it, work) -> newThread(it, work).start()));
   }
 
-  /**
-   * Each of these loops, when it is busy, leaves its sockets alone for as long as it is allowed.
-   */
-  public static EventLoopGroup newNappingLoops(
-      String name, int threads, ToLongFunction<Executor> patienceNanos) {
-    return newNappingLoops(name, threads, patienceNanos, /* tasksMayWait= */ false);
+  /** {@code pools} is asked once for each loop. See {@link NettyLoop#of}. */
+  public static EventLoopGroup newLoops(int count, Supplier<LoopPool> pools) {
+    return new MultiThreadIoEventLoopGroup(count, (Executor) Runnable::run, _ -> null) {
+      @Override
+      protected IoEventLoop newChild(Executor unused, IoHandlerFactory none, Object... more) {
+        return (IoEventLoop) new NettyLoop(pools.get(), this).events();
+      }
+    };
   }
 
-  /** These nap too, and other threads do not wake them in the last millisecond of a nap. */
-  public static EventLoopGroup newLoopsForClients(
-      String name, int threads, ToLongFunction<Executor> patienceNanos) {
-    return newNappingLoops(name, threads, patienceNanos, /* tasksMayWait= */ true);
-  }
-
-  private static EventLoopGroup newNappingLoops(
-      String name, int threads, ToLongFunction<Executor> patienceNanos, boolean tasksMayWait) {
-    return new MultiThreadIoEventLoopGroup(
-        threads,
-        new DefaultThreadFactory(name, true),
-        loop ->
-            new PollCoalescer(
-                polling().newHandler(loop), () -> patienceNanos.applyAsLong(loop), tasksMayWait));
-  }
-
-  private static IoHandlerFactory polling() {
-    return Epoll.isAvailable()
-        ? loop -> new DirectIo(EpollIoHandler.newFactory().newHandler(loop))
-        : NioIoHandler.newFactory();
+  /** Netty's buffers and thread-local variables are quicker on its own class of thread. */
+  private static Thread newThread(String name, Runnable work) {
+    Thread thread = new DefaultThreadFactory(name, /* daemon= */ true).newThread(work);
+    thread.setName(name);
+    return thread;
   }
 
   static Channel newChannel() {

@@ -37,11 +37,11 @@ final class EdgeRole {
     var budgets = Budgets.ofHeap();
     wiring.memory.count(budgets.fetches()::heldBytes);
     for (int i = 0; i < sockets.httpThreads; i++) {
-      var loop = new NettyLoop(loops.next());
+      var loop = NettyLoop.of(loops.next());
       Address address = Address.edgeLane(wiring.self.getId(), i);
       Lane lane = wiring.start(address, loop, context -> new Lane(context, hints, budgets));
       lanes.put(loop.events(), lane);
-      sockets.allowPauses(loop.events(), lane::patienceNanos);
+      loop.allowPauses(lane::patienceNanos, /* mayDelayTasks= */ true);
     }
     drainer = HttpServer.start(http, loops, lanes, budgets, YjsProtocol::new, node, wiring.meters);
   }

@@ -1,5 +1,6 @@
 package io.tenure.node;
 
+import io.tenure.loop.LoopPool;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tag;
@@ -62,6 +63,7 @@ final class HostRole {
   HostRole(
       NodeOptions options,
       Wiring wiring,
+      LoopPool pool,
       LoadedCode code,
       DeployTrust trust,
       HeapMonitor heap,
@@ -77,11 +79,10 @@ final class HostRole {
     var laneBudgets = Budgets.ofHeap();
     var results = new ResultRouter(threads);
     var rollCall = new RollCall(threads);
-    loops = new HostLoops("host", threads);
+    loops = new HostLoops(pool, "host", threads);
     for (int i = 0; i < threads; i++) {
       int number = i;
       HostLoop loop = loops.get(number);
-      wiring.stalls.watch(loop);
       var memory = new MemoryBudget(() -> loopBytes, heap.crowding(), heap::turnsMustWait, buffers);
       Address laneAddress = Address.hostLane(options.id, number);
       // Its figures would pass for those of clients' calls, so they are kept nowhere.

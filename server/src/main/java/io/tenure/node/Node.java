@@ -103,16 +103,15 @@ final class Node implements NodeControls {
     if (options.noDetours) {
       transport.forbidDetours();
     }
-    sockets.allowPauses(links, transport::patienceNanos);
-    var stalls = StallRecorder.start(folder.stallLog(), meters);
-    sockets.all().forEach(stalls::watch);
+    NettyLoop.of(links).allowPauses(transport::patienceNanos, /* mayDelayTasks= */ false);
+    StallRecorder.start(folder.stallLog(), meters);
     TelemetryOptions telemetry = options.telemetry;
     traceExport = telemetry.traceExport(self);
     Tracing tracing =
         traceExport
             .map(export -> export.tracing(telemetry.traceRatio, telemetry.tracesPerSecond))
             .orElse(Tracing.OFF);
-    wiring = new Wiring(self, transport, meters, tracing, stalls);
+    wiring = new Wiring(self, transport, meters, tracing);
     lastWords =
         application
             .filter(_ -> ownsProcess)
@@ -156,7 +155,7 @@ final class Node implements NodeControls {
             task -> Thread.ofPlatform().name("deployment-note").start(task));
     CodeGate gate = lastWords.<CodeGate>map(it -> it.running).orElse(CodeGate.OPEN);
     host =
-        code.map(it -> new HostRole(options, wiring, it, trust, heap, gate, catchUp::isCatchingUp));
+        code.map(it -> new HostRole(options, wiring, sockets.serving, it, trust, heap, gate, catchUp::isCatchingUp));
     code.ifPresent(it -> reloader.watch(it::reload));
     if (options.has(Role.STORE) || options.has(Role.COORDINATOR)) {
       replicas = Optional.of(new ReplicaRoles(options, wiring, folder));
@@ -171,10 +170,10 @@ final class Node implements NodeControls {
     }
     deployRelay = edge.map(_ -> membership.startDeployRelay());
     cluster = Optional.of(membership.startEnvoy());
-    new NettyLoop(sockets.links).every(WARMING_INTERVAL, wiring::warmStandbyLinks);
-    new NettyLoop(sockets.links).every(CATCH_UP_INTERVAL, this::watchCatchUp);
+    NettyLoop.of(sockets.links).every(WARMING_INTERVAL, wiring::warmStandbyLinks);
+    NettyLoop.of(sockets.links).every(CATCH_UP_INTERVAL, this::watchCatchUp);
     host.ifPresent(role -> role.watchWarmUp(warmUp::isCold));
-    host.ifPresent(role -> role.watchForStarvationOn(new NettyLoop(sockets.links)));
+    host.ifPresent(role -> role.watchForStarvationOn(NettyLoop.of(sockets.links)));
     warmUp.start(this::areReplicasStarting, this::callsSoFar);
     log.info("{} runs in region {} as {}", options.id, options.region, wiring.self.getRolesList());
     // A removed edge may still have clients. A twin must not say another word.

@@ -115,8 +115,8 @@ final class RehearsalCluster implements AutoCloseable {
     }
   }
 
-  private final EventLoop events = Sockets.newNappingLoops("rehearsal", 1, _ -> 0).next();
-  private final NettyLoop loop = new NettyLoop(events);
+  private final EventLoop events = Sockets.newLoops("rehearsal", 1).next();
+  private final NettyLoop loop = NettyLoop.of(events);
   private final Application types = Application.of(RehearsalObject.class);
   private final NodeInfo front = nodeInfo("rehearsal-1", Role.EDGE);
   private final NodeInfo back = nodeInfo("rehearsal-2", Role.STORE);
@@ -188,7 +188,7 @@ final class RehearsalCluster implements AutoCloseable {
     transport.forbidDetours();
     transport.belongTo(layout.map().getCluster());
     var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    var wiring = new Wiring(self, transport, meters, Tracing.OFF, /* stalls= */ null);
+    var wiring = new Wiring(self, transport, meters, Tracing.OFF);
     wiring.publish(layout);
     return wiring;
   }

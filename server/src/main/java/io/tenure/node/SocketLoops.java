@@ -1,5 +1,7 @@
 package io.tenure.node;
 
+import io.tenure.loop.LoopPool;
+import io.tenure.runtime.scheduling.HostLoops;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -16,18 +18,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The threads that serve a node's sockets. A small edge has one for its clients and its links
- * together, so that a call wakes no second thread. Beside other roles the links always have their
- * own, or a flood of requests would hold up Raft and the tenancies.
+ * The threads that serve calls and sockets. An edge's lanes and a host's loops share one pool, and
+ * so one thread unless they are busy. A small edge has its links there too, so that a call wakes no
+ * second thread. Beside other roles the links always have their own, or a flood of requests would
+ * hold up Raft and the tenancies.
  */
 final class SocketLoops {
   private static final Logger log = LoggerFactory.getLogger(SocketLoops.class);
 
+  final LoopPool serving;
   final int httpThreads;
   final EventLoopGroup http;
   final EventLoop links;
-
-  private final Map<Executor, LongSupplier> patience = new ConcurrentHashMap<>();
 
   SocketLoops(NodeOptions options) {
     if (!Epoll.isAvailable()) {
@@ -38,24 +40,14 @@ final class SocketLoops {
     CpuLoad.watch();
     BackgroundThreads.start();
     httpThreads = options.has(Role.EDGE) ? options.edge.threads(options.cores) : 1;
-    http = Sockets.newLoopsForClients("http", httpThreads, this::patienceNanosOf);
+    int hostThreads = options.has(Role.HOST) ? options.host.threads(options.cores) : 0;
+    serving = HostLoops.newPool("serve", httpThreads + hostThreads);
+    // Without an edge the port is for health and metrics, and must not set the pace of anything.
+    http =
+        options.has(Role.EDGE)
+            ? Sockets.newLoops(httpThreads, () -> serving)
+            : Sockets.newLoops("http", 1);
     boolean isSmallEdge = httpThreads == 1 && options.roles.stream().allMatch(Role.EDGE::equals);
-    links =
-        (isSmallEdge ? http : Sockets.newNappingLoops("links", 1, this::patienceNanosOf)).next();
-  }
-
-  Set<Executor> all() {
-    Set<Executor> all = new HashSet<>(Set.of(links));
-    http.forEach(all::add);
-    return all;
-  }
-
-  /** Says how long a busy loop may leave its sockets unread. The last word counts. */
-  void allowPauses(EventLoop loop, LongSupplier patienceNanos) {
-    patience.put(loop, patienceNanos);
-  }
-
-  private long patienceNanosOf(Executor loop) {
-    return patience.getOrDefault(loop, () -> 0).getAsLong();
+    links = (isSmallEdge ? http : Sockets.newLoops("links", 1)).next();
   }
 }

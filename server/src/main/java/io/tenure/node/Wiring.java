@@ -27,7 +27,6 @@ final class Wiring {
   final NodeInfo self;
   final Transport transport;
   final MeterRegistry meters;
-  final StallRecorder stalls;
   final NodeBudget memory = new NodeBudget(Runtime.getRuntime().maxMemory());
   private final Tracing tracing;
 
@@ -39,13 +38,11 @@ final class Wiring {
       NodeInfo self,
       Transport transport,
       MeterRegistry meters,
-      Tracing tracing,
-      StallRecorder stalls) {
+      Tracing tracing) {
     this.tracing = tracing;
     this.self = self;
     this.transport = transport;
     this.meters = meters;
-    this.stalls = stalls;
     memory.count(transport::queuedBytes);
     memory.count(mailboxes::heldBytes);
   }

@@ -1,5 +1,6 @@
 package io.tenure.runtime;
 
+import io.tenure.loop.Loop;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -12,25 +13,30 @@ public interface Turns {
   /** The outcome of a turn that did not run, because its method is overloaded. */
   Outcome REFUSED = Outcome.notRun("its method has too many calls waiting");
 
-  /**
-   * Runs {@code code} soon, but not within this call and not necessarily on the loop's thread. Then
-   * calls exactly one of the other two, on the loop.
-   *
-   * @param kind the type and method, so that code which is known to be slow can be kept apart
-   * @param finished takes the outcome; the code is no longer running
-   * @param abandoned the code ran past its time limit and could not be stopped, so whatever it can
-   *     reach must be given up
-   */
-  void run(String kind, Supplier<Outcome> code, Consumer<Outcome> finished, Runnable abandoned);
+  /** Runs each turn as a task of the loop, with no limit on its time. */
+  static Turns unwatchedOn(Loop loop) {
+    return task -> loop.execute(() -> task.runAndFinish(loop));
+  }
 
-  /** The same for a turn that may be put behind others, or {@link #REFUSED}, by its ticket. */
+  /**
+   * Runs the task soon, but not within this call and not necessarily on the loop's thread. It may be
+   * put behind others, or {@link #REFUSED}, by its ticket.
+   */
+  void run(TurnTask task);
+
+  /** The same for a turn that is never refused. See {@link TurnTask} for the parameters. */
+  default void run(
+      String kind, Supplier<Outcome> code, Consumer<Outcome> finished, Runnable abandoned) {
+    run(kind, Ticket.PLAIN, code, finished, abandoned);
+  }
+
   default void run(
       String kind,
       Ticket ticket,
       Supplier<Outcome> code,
       Consumer<Outcome> finished,
       Runnable abandoned) {
-    run(kind, code, finished, abandoned);
+    run(TurnTask.of(kind, ticket, code, finished, abandoned));
   }
 
   /** Whether so few turns have run that the JVM is probably still compiling their path. */

@@ -65,7 +65,6 @@ public final class StallRecorder implements AutoCloseable {
   private final BriefStalls brief;
   private final MeterRegistry meters;
   private final Thread thread = Thread.ofPlatform().name("stalls").daemon().unstarted(this::run);
-  private final List<Probe> probes = new CopyOnWriteArrayList<>();
   private final Map<Lap, Suspect> suspects = new HashMap<>();
   private final Set<Lap> endless = new HashSet<>();
   private volatile boolean closed;
@@ -91,11 +90,6 @@ public final class StallRecorder implements AutoCloseable {
     return recorder;
   }
 
-  /** Watches a loop that has no {@link Stopwatch} of its own. Any thread may call this. */
-  public void watch(Executor loop) {
-    probes.add(new Probe(loop));
-  }
-
   /** Waits until the stalls that have been found are in the file. */
   @Override
   public void close() {
@@ -117,7 +111,6 @@ public final class StallRecorder implements AutoCloseable {
       if (suspects.isEmpty() && System.nanoTime() - lastReview.atNanos() > REVIEW_INTERVAL_NANOS) {
         review();
       }
-      probes.forEach(Probe::sendIfDue);
       long usualNanos = isIdle ? IDLE_LOOK_INTERVAL_NANOS : LOOK_INTERVAL_NANOS;
       sleep(suspects.isEmpty() ? usualNanos : SAMPLE_INTERVAL_NANOS);
     }
@@ -230,7 +223,6 @@ public final class StallRecorder implements AutoCloseable {
     long cpuNanos = system.getProcessCpuTime();
     isIdle = cpuNanos - cpuNanosAtReview < IDLE_CORES * (now.atNanos() - lastReview.atNanos());
     cpuNanosAtReview = cpuNanos;
-    probes.forEach(probe -> probe.review(now.atNanos() - lastReview.atNanos()));
     lastReview = now;
   }
 }

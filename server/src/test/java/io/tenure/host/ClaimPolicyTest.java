@@ -25,8 +25,8 @@ class ClaimPolicyTest {
   private final StubbedHost host =
       new StubbedHost(
           loop,
-          (_, code, finished, _) ->
-              loop.after(ofMillis(500).toNanos(), () -> finished.accept(code.get())),
+          task ->
+              loop.after(ofMillis(500).toNanos(), () -> task.runAndFinish(loop)),
           IdleRelease.after(ofMinutes(10)),
           1L << 30,
           reply -> replies.put(reply.getId(), reply));

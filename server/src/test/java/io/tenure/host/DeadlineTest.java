@@ -22,8 +22,8 @@ class DeadlineTest {
   private final StubbedHost host =
       new StubbedHost(
           loop,
-          (_, code, finished, _) ->
-              loop.after(Duration.ofSeconds(1).toNanos(), () -> finished.accept(code.get())),
+          task ->
+              loop.after(Duration.ofSeconds(1).toNanos(), () -> task.runAndFinish(loop)),
           IdleRelease.after(Duration.ofHours(1)),
           1L << 30,
           replies::add);

@@ -1,5 +1,6 @@
 package io.tenure.host;
 
+import io.tenure.runtime.TurnTask;
 import static io.tenure.flow.OverloadDetector.ON_TARGET;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -70,15 +71,10 @@ class HostAdmissionTest {
 
   private final class NotingTurns implements Turns {
     @Override
-    public void run(String kind, Supplier<Outcome> code, Consumer<Outcome> then, Runnable lost) {
-      loop.execute(() -> then.accept(refusesTurns ? REFUSED : code.get()));
-    }
-
-    @Override
-    public void run(
-        String kind, Ticket ticket, Supplier<Outcome> code, Consumer<Outcome> then, Runnable lost) {
-      tickets.add(ticket);
-      run(kind, code, then, lost);
+    public void run(TurnTask task) {
+      tickets.add(task.ticket());
+      loop.execute(
+          () -> task.finished(refusesTurns ? REFUSED : task.run(loop.nanoTime()), 0, loop.nanoTime()));
     }
   }
 

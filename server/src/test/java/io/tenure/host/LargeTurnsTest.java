@@ -1,5 +1,6 @@
 package io.tenure.host;
 
+import io.tenure.runtime.Turns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -26,7 +27,7 @@ class LargeTurnsTest {
   private final StubbedHost host =
       new StubbedHost(
           loop,
-          (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get())),
+          Turns.unwatchedOn(loop),
           IdleRelease.after(Duration.ofHours(1)),
           64 << 20,
           reply -> answers.add(reply.getValue().toStringUtf8()));

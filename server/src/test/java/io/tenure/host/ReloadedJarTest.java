@@ -1,5 +1,6 @@
 package io.tenure.host;
 
+import io.tenure.runtime.Turns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.api.Cell;
@@ -51,7 +52,7 @@ class ReloadedJarTest {
   private final StubbedHost host =
       new StubbedHost(
           loop,
-          (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get())),
+          Turns.unwatchedOn(loop),
           IdleRelease.after(Duration.ofMinutes(10)),
           1L << 30,
           replies::add);

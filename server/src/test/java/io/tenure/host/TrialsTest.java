@@ -1,5 +1,6 @@
 package io.tenure.host;
 
+import io.tenure.runtime.Turns;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,7 +29,7 @@ class TrialsTest {
   private final StubbedHost host =
       new StubbedHost(
           loop,
-          (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get())),
+          Turns.unwatchedOn(loop),
           IdleRelease.after(ofMinutes(10)),
           1L << 30,
           replies::add);

@@ -26,7 +26,7 @@ class UnusableAddressTest {
             .addNodes(self);
     folder.save(map.addNodes(self.toBuilder().setId("forger").setAddress(address)).build());
     var loop = new DefaultEventLoop();
-    var wiring = new Wiring(self, new Transport(self, loop, _ -> 0), null, null, null);
+    var wiring = new Wiring(self, new Transport(self, loop, _ -> 0), null, null);
 
     assertThatCode(() -> new Membership(wiring, folder, "", null, null)).doesNotThrowAnyException();
     loop.shutdownGracefully();

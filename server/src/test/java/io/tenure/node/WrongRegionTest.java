@@ -27,7 +27,7 @@ class WrongRegionTest {
 
   private final DefaultEventLoop loop = new DefaultEventLoop();
   private final Wiring wiring =
-      new Wiring(SELF, new Transport(SELF, loop, _ -> 0), null, null, null);
+      new Wiring(SELF, new Transport(SELF, loop, _ -> 0), null, null);
 
   @AfterEach
   void stop() {

@@ -62,11 +62,11 @@ final class TurnCosts {
         case "loop" -> schedule(loop);
         case "virtual" ->
             schedule(
-                (_, code, finished, _) ->
+                task ->
                     Thread.startVirtualThread(
                         () -> {
-                          Outcome outcome = code.get();
-                          loop.execute(() -> finished.accept(outcome));
+                          Outcome outcome = task.run(loop.nanoTime());
+                          loop.execute(() -> task.finished(outcome, 0, loop.nanoTime()));
                         }));
         case "checks" -> checks();
         case "spinners" -> spinners(loop, Integer.parseInt(arguments[1]));

@@ -85,7 +85,7 @@ final class ScaleProcess implements Member.Owner {
 
   private static Host newHost(Context context) {
     Turns turns =
-        (_, code, finished, _) -> context.loop().execute(() -> finished.accept(code.get()));
+        Turns.unwatchedOn(context.loop());
     return new Host(
         context,
         TYPES::type,

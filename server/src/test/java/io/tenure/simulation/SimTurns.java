@@ -1,5 +1,6 @@
 package io.tenure.simulation;
 
+import io.tenure.runtime.TurnTask;
 import io.tenure.loop.Loop;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
@@ -18,28 +19,19 @@ import java.util.function.Supplier;
  */
 record SimTurns(Loop loop, LongSupplier delayNanos, LongSupplier turnNanos) implements Turns {
   @Override
-  public void run(
-      String kind, Supplier<Outcome> code, Consumer<Outcome> finished, Runnable abandoned) {
-    loop.after(delayNanos.getAsLong(), () -> finish(code.get(), finished));
-  }
-
-  @Override
-  public void run(
-      String kind,
-      Ticket ticket,
-      Supplier<Outcome> code,
-      Consumer<Outcome> finished,
-      Runnable abandoned) {
-    if (ticket.mode() == Ticket.Mode.ORDINARY) {
-      run(kind, code, finished, abandoned);
+  public void run(TurnTask task) {
+    Supplier<Outcome> code = () -> task.run(loop.nanoTime());
+    if (task.mode() == Ticket.Mode.ORDINARY) {
+      loop.after(delayNanos.getAsLong(), () -> finish(code.get(), task));
     } else {
-      var thread = new SideThread(code, outcome -> finish(outcome, finished));
+      var thread = new SideThread(code, outcome -> finish(outcome, task));
       loop.after(delayNanos.getAsLong(), () -> thread.letRun(thread::start));
     }
   }
 
-  private void finish(Outcome outcome, Consumer<Outcome> finished) {
-    loop.after(turnNanos.getAsLong(), () -> finished.accept(outcome));
+  private void finish(Outcome outcome, TurnTask task) {
+    long ranNanos = turnNanos.getAsLong();
+    loop.after(ranNanos, () -> task.finished(outcome, ranNanos, loop.nanoTime()));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.tenure.stalls;
 
+import io.netty.channel.EventLoopGroup;
+import io.tenure.net.Sockets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -33,19 +35,18 @@ class StallRecorderTest {
         var bystander = new ThreadLoop("idle-loop")) {
       String record = stallUntilDumped(loop, "timed-loop");
 
-      assertThat(record).contains("StallRecorderTest.standStill", "idle-loop", "ThreadLoop.sleep");
+      assertThat(record).contains("StallRecorderTest.standStill", "idle-loop", "Carrier.park");
       assertThat(meters.get("tenure.stalls").timers()).isNotEmpty();
     }
   }
 
   @Test
-  void probedLoopStandsStill_theRecordNamesItsThread() throws Exception {
-    try (ExecutorService loop =
-            Executors.newSingleThreadExecutor(Thread.ofPlatform().name("probed-loop").factory());
-        var recorder = StallRecorder.start(folder.resolve("stalls.log"), meters)) {
-      recorder.watch(loop);
-
-      assertThat(stallUntilDumped(loop, "probed-loop")).contains("StallRecorderTest.standStill");
+  void loopWithSocketsStandsStill_theRecordNamesItsThread() throws Exception {
+    EventLoopGroup loop = Sockets.newLoops("socket-loop", 1);
+    try (var recorder = StallRecorder.start(folder.resolve("stalls.log"), meters)) {
+      assertThat(stallUntilDumped(loop, "socket-loop")).contains("StallRecorderTest.standStill");
+    } finally {
+      loop.shutdownGracefully();
     }
   }
 

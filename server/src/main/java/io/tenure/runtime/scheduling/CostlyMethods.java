@@ -9,7 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 
 /**
  * Keeps the turns of costly methods out of the loop's queue of tasks. Only the loop touches it.
@@ -52,7 +52,7 @@ final class CostlyMethods {
 
   private final Loop loop;
   private final Executor next;
-  private final Predicate<TurnExecution> run;
+  private final Consumer<TurnExecution> run;
   private final Map<String, Method> methods = new HashMap<>();
 
   /** Those that have turns waiting. The one that has used the least time is served next. */
@@ -71,9 +71,9 @@ final class CostlyMethods {
 
   /**
    * @param next has the loop run one task before those that are waiting, but after its timers
-   * @param run runs a turn at once, and returns false if the loop has left this thread
+   * @param run runs a turn at once, and does not return if the loop has left this thread
    */
-  CostlyMethods(Loop loop, Executor next, Predicate<TurnExecution> run) {
+  CostlyMethods(Loop loop, Executor next, Consumer<TurnExecution> run) {
     this.next = next;
     this.loop = loop;
     this.run = run;
@@ -150,8 +150,8 @@ final class CostlyMethods {
     isInStep = true;
     long startedNanos = loop.nanoTime();
     TurnExecution turn = takeTurn();
-    if (turn != null && !run.test(turn)) {
-      return;
+    if (turn != null) {
+      run.accept(turn);
     }
     isInStep = false;
     roundLeftNanos -= loop.nanoTime() - startedNanos;

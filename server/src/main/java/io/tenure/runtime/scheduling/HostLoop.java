@@ -1,121 +1,99 @@
 package io.tenure.runtime.scheduling;
 
-import io.tenure.loop.SystemLoop;
+import io.tenure.loop.CarriedLoop;
+import io.tenure.loop.LoopPool;
 import io.tenure.runtime.Outcome;
-import io.tenure.runtime.Ticket;
+import io.tenure.runtime.TurnTask;
 import io.tenure.runtime.Turns;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.jctools.queues.MpscUnboundedArrayQueue;
 
 /**
  * One of a host's loops, which runs turns as well as the host's own tasks.
  *
- * <p>Nearly every turn takes microseconds, so it runs right here. When one does not come back, the
- * {@link Watchdog} leaves it the thread and the loop moves to a new one. Under a light load the
- * loop also shares a {@link LoopThread} with the host's other loops. Tasks therefore run one at a
- * time and each sees what the earlier ones did, but they must not rely on <em>which</em> thread
- * they are on, and must never wait for another loop. All threads are daemons.
+ * <p>Nearly every turn takes microseconds, so those that are waiting run right here, in a row. When
+ * one does not come back, the {@link Watchdog} leaves it the thread, and all the loops of that
+ * thread move to a new one. A loop with a method that is slow, but too quick for the watchdog,
+ * counts as so busy that its pool soon parts it from the other loops, and so from the sockets.
  *
  * <p>What a task throws is a bug in the host, and goes to the uncaught exception handler.
  */
-public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
+public final class HostLoop extends CarriedLoop implements Turns {
   public static final Duration DEFAULT_TURN_LIMIT = Duration.ofSeconds(5);
 
+  private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(1);
   private static final int TURNS_UNTIL_WARM = 10_000;
 
-  private final Queue<Runnable> tasks = new MpscUnboundedArrayQueue<>(1_024);
-  private final Timers timers = new Timers();
+  /** Slow turns that take a twentieth of a thread's time are then enough to split it. */
+  private static final int WEIGHT_OF_SLOW_TURNS = 16;
+
   private final Slices slices = new Slices(this);
+  private final SlowTurns slowTurns = new SlowTurns();
   private final Watchdog watchdog;
   private final SideLanes lanes;
   private final CostlyMethods costly =
-      new CostlyMethods(this, task -> nextTask = task, this::runDeferred);
+      new CostlyMethods(this, this::executeNext, this::runDeferred);
 
   /** The turn on the loop's thread. Whoever takes it out of here carries the loop on. */
   private final AtomicReference<TurnExecution> inline = new AtomicReference<>();
 
-  /** The thread that the loop has when the host is busy. */
-  final LoopThread home;
+  /** Turns that wait for the loop. The first {@link #leftInRow} are the row that is running. */
+  private final Queue<TurnExecution> waiting = new ArrayDeque<>();
 
-  /** The thread that runs the loop now. Only that thread changes it, between two tasks. */
-  volatile LoopThread carrier;
+  private final Runnable beginRow = this::beginRow;
+  private final Runnable continueRow = this::continueRow;
+  private int leftInRow;
+  private boolean isRowAskedFor;
 
-  private volatile boolean closed;
+  /** Tells the watchdog once for many turns that it must not sleep. */
+  private volatile boolean isRunningTurns;
 
   /** Set while a turn is being finished. One that it asks for then is its object's next. */
-  private Thread finisher;
+  private boolean isFinishing;
 
   private TurnExecution sequel;
-
-  /** If not null, it goes before the waiting tasks. */
-  private Runnable nextTask;
-
   private long finishedTurns;
 
   public HostLoop(String threadName) {
     this(threadName, DEFAULT_TURN_LIMIT);
   }
 
-  /** Starts the loop. */
+  /** Starts the loop, on a thread of its own. */
   public HostLoop(String threadName, Duration turnLimit) {
-    this(threadName, turnLimit, SideLimits.LARGEST, new WatchdogThread(threadName + "-watchdog"));
+    this(
+        HostLoops.newPool(threadName, 1),
+        threadName,
+        turnLimit,
+        SideLimits.LARGEST,
+        new WatchdogThread(threadName + "-watchdog"));
   }
 
-  HostLoop(String name, Duration turnLimit, SideLimits limits, WatchdogThread watchdogThread) {
+  HostLoop(
+      LoopPool pool,
+      String name,
+      Duration turnLimit,
+      SideLimits limits,
+      WatchdogThread watchdogThread) {
+    super(pool);
     watchdog = new Watchdog(watchdogThread, turnLimit, new Watched());
     var sideThreads = new SideThreads(name + "-side", watchdog, this::endedAside);
-    lanes = new SideLanes(this, limits, sideThreads::run, turn -> execute(() -> runSlice(turn)));
+    lanes = new SideLanes(this, limits, sideThreads::run, this::addToRow);
     watchdog.start();
-    home = new LoopThread(name);
-    carrier = home;
-    home.start(this);
+    start(/* sockets= */ null);
   }
 
+  /** Any thread may call this. */
   @Override
-  public void execute(Runnable task) {
-    if (!closed) {
-      tasks.add(task);
-      wake();
-    }
-  }
-
-  @Override
-  public void executeFirst(Runnable task) {
-    after(0, task);
-  }
-
-  /** Any thread may call this. A timer that is due goes ahead of the waiting tasks. */
-  @Override
-  public void after(long delayNanos, Runnable task) {
-    if (!closed) {
-      timers.add(nanoTime(), delayNanos, task);
-      wake();
-    }
-  }
-
-  @Override
-  public void run(
-      String kind, Supplier<Outcome> code, Consumer<Outcome> finished, Runnable abandoned) {
-    run(kind, Ticket.PLAIN, code, finished, abandoned);
-  }
-
-  @Override
-  public void run(
-      String kind,
-      Ticket ticket,
-      Supplier<Outcome> code,
-      Consumer<Outcome> finished,
-      Runnable abandoned) {
-    var turn = new TurnExecution(kind, ticket, code, finished, abandoned);
-    if (Thread.currentThread().equals(finisher) && sequel == null) {
-      sequel = turn;
+  public void run(TurnTask task) {
+    if (!isOn(Thread.currentThread())) {
+      execute(() -> run(task));
+    } else if (isFinishing && sequel == null) {
+      sequel = new TurnExecution(task);
     } else {
-      execute(() -> runSlice(turn));
+      addToRow(new TurnExecution(task));
     }
   }
 
@@ -145,104 +123,110 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
    */
   @Override
   public void close() {
-    closed = true;
     watchdog.close();
-    home.close();
+    closeWithin(CLOSE_PATIENCE.toNanos());
   }
 
-  /** Runs the timers that are due and one task, on the carrier. Returns whether there were any. */
-  boolean runSome(long nowNanos) {
-    boolean hasRun = false;
-    for (Runnable due = timers.pollDue(nowNanos); due != null; due = timers.pollDue(nowNanos)) {
-      runTask(due);
-      hasRun = true;
-    }
-    Runnable task = nextTask != null ? nextTask : tasks.poll();
-    nextTask = null;
-    if (task != null) {
-      runTask(task);
-    }
-    return hasRun || task != null;
-  }
-
-  /** How long the carrier may sleep, as far as this loop goes. */
-  long idleNanos(long nowNanos) {
-    return tasks.isEmpty() && nextTask == null ? timers.nanosUntilNext(nowNanos) : 0;
-  }
-
-  static void runTask(Runnable task) {
-    try {
-      task.run();
-    } catch (Throwable bug) {
-      Thread current = Thread.currentThread();
-      current.getUncaughtExceptionHandler().uncaughtException(current, bug);
+  private void addToRow(TurnExecution turn) {
+    waiting.add(turn);
+    if (!isRowAskedFor) {
+      isRowAskedFor = true;
+      execute(beginRow);
     }
   }
 
-  private void wake() {
-    carrier.wake();
+  private void beginRow() {
+    isRowAskedFor = false;
+    leftInRow = waiting.size();
+    continueRow();
   }
 
-  private void runSlice(TurnExecution first) {
-    runSlice(first, Slices.SHORTEST_NANOS);
-  }
-
-  private void runSlice(TurnExecution first, long lengthNanos) {
+  /** A long row lets the loop's timers in now and then, but none of the tasks behind it. */
+  private void continueRow() {
+    beginTurns();
     long beganNanos = nanoTime();
-    TurnExecution next = start(first, beganNanos);
-    while (next != null) {
-      long nowNanos = nanoTime();
-      if (nowNanos - beganNanos >= lengthNanos) {
-        break;
-      }
-      next = start(next, nowNanos);
+    long nowNanos = beganNanos;
+    while (leftInRow > 0 && nowNanos - beganNanos < Slices.SHORTEST_NANOS) {
+      leftInRow--;
+      nowNanos = runSlice(waiting.remove(), Slices.SHORTEST_NANOS, nowNanos);
     }
-    TurnExecution later = next;
-    if (later != null) {
-      slices.askForAnother(nanos -> runSlice(later, nanos));
+    isRunningTurns = false;
+    if (leftInRow > 0) {
+      executeNext(continueRow);
     }
   }
 
-  /** Returns the turn that its end has asked for, or null. */
-  private TurnExecution start(TurnExecution turn, long nowNanos) {
-    return lanes.divert(turn) || costly.defer(turn) ? null : runHere(turn, nowNanos);
+  private void beginTurns() {
+    isRunningTurns = true;
+    watchdog.wake();
   }
 
-  /** Returns whether this thread still has the loop. */
-  private boolean runDeferred(TurnExecution turn) {
+  /** Runs one object's turns for about so long at most. Returns the time at the end. */
+  private long runSlice(TurnExecution first, long lengthNanos, long beganNanos) {
+    TurnExecution next = first;
+    long nowNanos = beganNanos;
+    do {
+      next = lanes.divert(next) || costly.defer(next) ? null : runHere(next, nowNanos);
+      nowNanos = nanoTime();
+    } while (next != null && nowNanos - beganNanos < lengthNanos);
+    if (next != null) {
+      askForSlice(next);
+    }
+    return nowNanos;
+  }
+
+  private void askForSlice(TurnExecution turn) {
+    slices.askForAnother(
+        lengthNanos -> {
+          beginTurns();
+          runSlice(turn, lengthNanos, nanoTime());
+          isRunningTurns = false;
+        });
+  }
+
+  private void runDeferred(TurnExecution turn) {
+    beginTurns();
     queue(lanes.divert(turn) ? null : runHere(turn, nanoTime()));
-    return !TurnThread.current().hasLostLoop();
+    isRunningTurns = false;
   }
 
   /** A turn that has a queue of its own to wait in need not wait for the loop's tasks first. */
   private void queue(TurnExecution turn) {
     if (turn != null && !lanes.divert(turn) && !costly.defer(turn)) {
-      execute(() -> runSlice(turn));
+      addToRow(turn);
     }
   }
 
+  /** Returns the turn that its end has asked for, or null. */
   private TurnExecution runHere(TurnExecution turn, long startedNanos) {
     turn.assignToThisThread();
-    inline.set(turn);
-    watchdog.wake();
-    Outcome outcome = turn.runCode();
-    if (inline.compareAndSet(turn, null)) {
-      costly.ran(turn, nanoTime() - startedNanos);
-      return sequelOf(outcome, () -> turn.finish(outcome));
+    inline.setRelease(turn);
+    Outcome outcome = turn.runCode(startedNanos);
+    if (!inline.compareAndSet(turn, null)) {
+      endedAside(turn, turn.end(outcome));
+      throw new ThreadReplaced();
     }
-    TurnThread.current().loseLoop();
-    endedAside(turn, turn.end(outcome));
-    return null;
+    long endedNanos = nanoTime();
+    long ranNanos = endedNanos - startedNanos;
+    if (slowTurns.isSlowAgain(turn.kind(), ranNanos)) {
+      chargeExtra(WEIGHT_OF_SLOW_TURNS * ranNanos);
+    }
+    isFinishing = true;
+    try {
+      costly.ran(turn, ranNanos);
+      turn.finish(outcome, ranNanos, endedNanos);
+    } catch (Throwable bug) {
+      report(bug);
+    }
+    return takeSequel(outcome);
   }
 
-  private TurnExecution sequelOf(Outcome outcome, Runnable finish) {
+  private TurnExecution takeSequel(Outcome outcome) {
+    isFinishing = false;
     finishedTurns++;
-    finisher = Thread.currentThread();
-    runTask(finish);
-    finisher = null;
     TurnExecution next = sequel;
-    sequel = null;
     if (next != null) {
+      sequel = null;
       next.keepsPlace = CALLED_OFF.equals(outcome);
     }
     return next;
@@ -250,10 +234,30 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
 
   /** News of side threads goes first, or a late loop would start only two turns in each pass. */
   private void endedAside(TurnExecution turn, Outcome outcome) {
-    executeFirst(() -> queue(sequelOf(outcome, () -> lanes.ended(turn, outcome))));
+    executeFirst(
+        () -> {
+          isFinishing = true;
+          runTask(() -> lanes.ended(turn, outcome));
+          queue(takeSequel(outcome));
+        });
+  }
+
+  /** The first task of a thread that has taken the place of one that a turn has kept. */
+  private void carryOnWithout(TurnExecution turn, boolean stalled) {
+    isRunningTurns = false;
+    lanes.adopt(turn, stalled);
+    costly.resume();
+    if (leftInRow > 0) {
+      executeNext(continueRow);
+    }
   }
 
   private final class Watched implements Watchdog.Watched {
+    @Override
+    public boolean isRunningTurns() {
+      return isRunningTurns;
+    }
+
     @Override
     public TurnExecution turnOnLoop() {
       return inline.get();
@@ -265,11 +269,7 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
         return false;
       }
       turn.thread().setName(turn.thread().getName() + "-side");
-      carrier.moveToNewThread(
-          () -> {
-            lanes.adopt(turn, stalled);
-            costly.resume();
-          });
+      replaceThread(() -> carryOnWithout(turn, stalled));
       return true;
     }
 

@@ -57,7 +57,7 @@ final class MethodQueue {
     } else {
       line.turns.addLast(turn);
     }
-    calls += turn.ticket.calls();
+    calls += turn.ticket().calls();
   }
 
   /** Takes the turn that is to run next. The queue must not be empty. */
@@ -90,7 +90,7 @@ final class MethodQueue {
         overdue.add(takeFirst(line));
       }
     }
-    overdue.forEach(turn -> turn.finish(Turns.REFUSED));
+    overdue.forEach(turn -> turn.finish(Turns.REFUSED, 0, nowNanos));
   }
 
   static boolean isHeldUp(TurnExecution turn, long nowNanos) {
@@ -98,7 +98,7 @@ final class MethodQueue {
   }
 
   private static boolean isOverdue(TurnExecution turn, long nowNanos) {
-    return turn.ticket.mayBeRefused() && turn.waitedNanos(nowNanos) > LONGEST_WAIT_NANOS;
+    return turn.ticket().mayBeRefused() && turn.waitedNanos(nowNanos) > LONGEST_WAIT_NANOS;
   }
 
   /** A call's wait for its object counts too, but only if its turn is held up here as well. */
@@ -106,8 +106,8 @@ final class MethodQueue {
     long longestNanos = 0;
     for (Line line : lines.values()) {
       TurnExecution first = line.turns.peek();
-      if (first != null && first.ticket.mayBeRefused() && isHeldUp(first, nowNanos)) {
-        longestNanos = Math.max(longestNanos, nowNanos - first.ticket.sinceNanos());
+      if (first != null && first.ticket().mayBeRefused() && isHeldUp(first, nowNanos)) {
+        longestNanos = Math.max(longestNanos, nowNanos - first.ticket().sinceNanos());
       }
     }
     return longestNanos;
@@ -115,13 +115,13 @@ final class MethodQueue {
 
   private TurnExecution takeFirst(Line line) {
     TurnExecution turn = line.turns.remove();
-    calls -= turn.ticket.calls();
+    calls -= turn.ticket().calls();
     return turn;
   }
 
   /** A turn that cannot be refused must not stand in front of those that can. */
   private Line lineOf(TurnExecution turn) {
-    int key = 2 * turn.ticket.habit() + (turn.ticket.mayBeRefused() ? 1 : 0);
+    int key = 2 * turn.ticket().habit() + (turn.ticket().mayBeRefused() ? 1 : 0);
     return lines.computeIfAbsent(key, _ -> new Line());
   }
 }

@@ -93,7 +93,7 @@ final class SideLanes {
     Lane lane = lanes.isEmpty() ? null : lanes.get(turn.kind());
     if (turn.mayWait()) {
       // The lane's threads may be taken for an hour, and this upkeep may need only a moment.
-      if (turn.ticket.mode() == Ticket.Mode.UPKEEP && lane != null && !hasRoom(lane)) {
+      if (turn.mode() == Ticket.Mode.UPKEEP && lane != null && !hasRoom(lane)) {
         turn.makeBrief();
       }
       lane = laneOf(turn.kind());
@@ -142,7 +142,7 @@ final class SideLanes {
     } else {
       lane.threads--;
       threads--;
-      turn.finish(outcome);
+      turn.finish(outcome, turn.ranAsideNanos(), loop.nanoTime());
     }
     boolean hasSlowTurns = lane.threads > lane.fresh.size() || !lane.abandoned.isEmpty();
     boolean isQuick =
@@ -212,7 +212,7 @@ final class SideLanes {
     while (!lane.waiting.isEmpty() && lane.threads == 0) {
       TurnExecution turn = lane.waiting.remove();
       String detail = turn.kind() + " did not run: too many of its calls are stuck";
-      turn.finish(Outcome.notRun(detail));
+      turn.finish(Outcome.notRun(detail), 0, loop.nanoTime());
     }
   }
 

@@ -32,7 +32,7 @@ final class SideThreads {
       turn.assignToThisThread();
       watchdog.watch(turn);
       long startedNanos = System.nanoTime();
-      Outcome outcome = turn.runCode();
+      Outcome outcome = turn.runCode(startedNanos);
       turn.ranAsideFor(System.nanoTime() - startedNanos);
       ended.accept(turn, turn.end(outcome));
     }

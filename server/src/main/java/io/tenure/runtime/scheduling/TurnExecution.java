@@ -1,5 +1,6 @@
 package io.tenure.runtime.scheduling;
 
+import io.tenure.runtime.TurnTask;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
 import java.util.function.Consumer;
@@ -10,19 +11,22 @@ import java.util.function.Supplier;
  * watchdog from acting on a thread that has moved on to another turn.
  */
 final class TurnExecution {
-  final Ticket ticket;
-
   /**
    * Its object's previous turn was called off. If it went to the back of the queue, its call might
    * expire there too, and so might every later one.
    */
   boolean keepsPlace;
 
-  private Consumer<Outcome> finished;
-  private Runnable abandoned;
+  private final Ticket.Mode mode;
+
+  /** Null once it has finished. It holds all that the turn has read and written, and its classes. */
+  private TurnTask task;
+
+  /** Null until the turn has to wait. */
+  private Ticket ticket;
+
   private String kind;
   private boolean isBrief;
-  private Supplier<Outcome> code;
   private TurnThread thread;
   private boolean ended;
   private Outcome stopped;
@@ -32,17 +36,22 @@ final class TurnExecution {
   /** A turn that was taken off the loop is not timed, but has lasted for a tick at least. */
   private long ranAsideNanos = Watchdog.TICK_NANOS;
 
-  TurnExecution(
-      String kind,
-      Ticket ticket,
-      Supplier<Outcome> code,
-      Consumer<Outcome> finished,
-      Runnable abandoned) {
-    this.kind = kind;
-    this.ticket = ticket;
-    this.code = code;
-    this.finished = finished;
-    this.abandoned = abandoned;
+  TurnExecution(TurnTask task) {
+    this.task = task;
+    this.kind = task.kind();
+    this.mode = task.mode();
+  }
+
+  /** Only the loop may ask, and for the first time before the turn has finished or been abandoned. */
+  Ticket ticket() {
+    if (ticket == null) {
+      ticket = task.ticket();
+    }
+    return ticket;
+  }
+
+  Ticket.Mode mode() {
+    return mode;
   }
 
   String kind() {
@@ -50,7 +59,7 @@ final class TurnExecution {
   }
 
   boolean isUpkeep() {
-    return ticket.mode() == Ticket.Mode.UPKEEP || ticket.mode() == Ticket.Mode.LONG_UPKEEP;
+    return mode == Ticket.Mode.UPKEEP || mode == Ticket.Mode.LONG_UPKEEP;
   }
 
   /** For upkeep that has not started. It gets another kind, whose threads soon come free. */
@@ -64,7 +73,7 @@ final class TurnExecution {
   }
 
   boolean mayWait() {
-    return ticket.mode() != Ticket.Mode.ORDINARY;
+    return mode != Ticket.Mode.ORDINARY;
   }
 
   /** A turn that goes from one queue to another keeps the time at which it joined the first. */
@@ -86,14 +95,12 @@ final class TurnExecution {
     thread = TurnThread.current();
   }
 
-  Outcome runCode() {
+  Outcome runCode(long nowNanos) {
     try {
-      return code.get();
+      return task.run(nowNanos);
     } catch (Throwable e) {
       return new Outcome.Failed(kind + " threw " + e.getClass().getName());
     } finally {
-      // A thread may remember a turn for long, and must not keep the object's classes with it.
-      code = null;
       thread.largeArrays.release();
       // The code may have interrupted its own thread, which the next task must not inherit.
       Thread.interrupted();
@@ -147,15 +154,15 @@ final class TurnExecution {
     }
   }
 
-  void finish(Outcome outcome) {
-    Consumer<Outcome> then = finished;
-    // These hold all that the turn has read and written, and a thread may remember it for long.
-    finished = null;
-    abandoned = null;
-    then.accept(outcome);
+  void finish(Outcome outcome, long ranNanos, long nowNanos) {
+    TurnTask done = task;
+    // A thread may remember a turn for long.
+    task = null;
+    done.finished(outcome, ranNanos, nowNanos);
   }
 
   void abandon() {
-    abandoned.run();
+    ticket();
+    task.abandoned();
   }
 }

@@ -1,5 +1,7 @@
 package io.tenure.runtime.scheduling;
 
+import io.netty.util.concurrent.FastThreadLocal;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import com.sun.management.ThreadMXBean;
 import io.tenure.loop.Niceness;
 import io.tenure.runtime.TurnState;
@@ -12,8 +14,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** A thread that runs the user's code: the loop's, or one to the side of it. */
-public final class TurnThread extends Thread {
+/** A thread that runs the user's code: a loop's, which may serve sockets too, or one aside. */
+public final class TurnThread extends FastThreadLocalThread {
   /** Leaves room to read the most deeply nested value that can be stored, from deep in a turn. */
   private static final long STACK_BYTES = 4 << 20;
 
@@ -41,7 +43,6 @@ public final class TurnThread extends Thread {
 
   private volatile boolean spent;
   private volatile boolean isAwaitingHost;
-  private boolean lostLoop;
   private Stopped stop;
   private final AtomicLong stopsThrown = new AtomicLong();
 
@@ -116,7 +117,8 @@ public final class TurnThread extends Thread {
   }
 
   TurnThread(String name, Runnable work) {
-    super(null, null, name, STACK_BYTES);
+    // Given a task, Netty counts on its variables being cleaned up, and lets the thread cache.
+    super(null, () -> {}, name, STACK_BYTES);
     this.work = work;
     setDaemon(true);
   }
@@ -130,7 +132,11 @@ public final class TurnThread extends Thread {
     systemId = Niceness.idOfThisThread();
     Runnable taken = work;
     work = null;
-    taken.run();
+    try {
+      taken.run();
+    } finally {
+      FastThreadLocal.removeAll();
+    }
   }
 
   /** The operating system's number for this thread, or 0 if that is not known. */
@@ -259,14 +265,6 @@ public final class TurnThread extends Thread {
   /** A thread that was stopped takes no more turns, nor does one whose priority cannot go back. */
   boolean isSpent() {
     return spent;
-  }
-
-  void loseLoop() {
-    lostLoop = true;
-  }
-
-  boolean hasLostLoop() {
-    return lostLoop;
   }
 
   /** A thread that is blocked in I/O counts as runnable, but is in native code. */

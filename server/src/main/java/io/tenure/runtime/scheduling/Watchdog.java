@@ -14,6 +14,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class Watchdog {
   /** The loop, as the watchdog's thread sees it. */
   interface Watched {
+    /** It is set before {@link #wake} is called, and stays so from one turn to the next. */
+    boolean isRunningTurns();
+
     /** Null between turns. */
     TurnExecution turnOnLoop();
 
@@ -92,7 +95,7 @@ final class Watchdog {
   }
 
   boolean isIdle() {
-    return watched.turnOnLoop() == null && arrived.isEmpty() && budgets.isEmpty();
+    return !watched.isRunningTurns() && arrived.isEmpty() && budgets.isEmpty();
   }
 
   boolean hasFinished() {

@@ -1,5 +1,6 @@
 package io.tenure.host.lease;
 
+import io.tenure.runtime.Turns;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,7 +17,7 @@ class IdleReleaseTest {
   private final StubbedHost host =
       new StubbedHost(
           loop,
-          (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get())),
+          Turns.unwatchedOn(loop),
           new IdleRelease(ofMinutes(1), ofMinutes(5)),
           1L << 30,
           _ -> {});

@@ -1,5 +1,7 @@
 package io.tenure.host.shard;
 
+import io.tenure.runtime.TurnTask;
+import io.tenure.runtime.Outcome;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,12 +32,19 @@ class ColdReceiverTest {
   private final StubbedHost host =
       new StubbedHost(
           loop,
-          (_, code, finished, _) ->
+          task ->
               loop.after(
-                  waitForThread.toNanos(), () -> finished.accept(loop.taking(codeMillis, code))),
+                  waitForThread.toNanos(), () -> runTaking(task)),
           IdleRelease.after(ofMinutes(10)),
           1L << 30,
           _ -> {});
+
+  private void runTaking(TurnTask task) {
+    long startedNanos = loop.nanoTime();
+    Outcome outcome = loop.taking(codeMillis, () -> task.run(startedNanos));
+    long endedNanos = loop.nanoTime();
+    task.finished(outcome, endedNanos - startedNanos, endedNanos);
+  }
 
   @BeforeEach
   void takeEveryObject() {

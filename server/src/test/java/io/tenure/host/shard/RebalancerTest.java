@@ -1,5 +1,6 @@
 package io.tenure.host.shard;
 
+import io.tenure.runtime.Turns;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,7 +26,7 @@ class RebalancerTest {
   private final StubbedHost host =
       new StubbedHost(
           loop,
-          (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get())),
+          Turns.unwatchedOn(loop),
           IdleRelease.after(ofMinutes(10)),
           1L << 30,
           reply -> replies.add(reply.getStatus()));

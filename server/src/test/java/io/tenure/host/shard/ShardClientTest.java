@@ -1,5 +1,6 @@
 package io.tenure.host.shard;
 
+import io.tenure.runtime.Turns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.host.StubbedHost;
@@ -20,7 +21,7 @@ class ShardClientTest {
   private final StubbedHost host =
       new StubbedHost(
           loop,
-          (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get())),
+          Turns.unwatchedOn(loop),
           IdleRelease.after(Duration.ofHours(1)),
           1 << 30,
           reply -> replies.add(reply.getStatus()));

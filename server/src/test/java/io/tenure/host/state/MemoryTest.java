@@ -1,5 +1,6 @@
 package io.tenure.host.state;
 
+import io.tenure.runtime.Turns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -25,7 +26,7 @@ class MemoryTest {
   private final StubbedHost host =
       new StubbedHost(
           loop,
-          (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get())),
+          Turns.unwatchedOn(loop),
           IdleRelease.after(Duration.ofHours(1)),
           BUDGET_BYTES,
           reply -> statuses.add(reply.getStatus()));

@@ -1,5 +1,6 @@
 package io.tenure.runtime.scheduling;
 
+import io.tenure.runtime.TurnTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.loop.ManualLoop;
@@ -154,7 +155,7 @@ class CostlyMethodsTest {
 
   @Test
   void aCheapMethodMeetsOnePause_itsTurnsStillRunAtOnce() {
-    var turn = new TurnExecution("unlucky", Ticket.PLAIN, () -> DONE, _ -> {}, () -> {});
+    var turn = new TurnExecution(TurnTask.of("unlucky", Ticket.PLAIN, () -> DONE, _ -> {}, () -> {}));
     costly.ran(turn, 3000 * MILLI);
 
     assertThat(costly.defer(turn)).isFalse();
@@ -202,7 +203,7 @@ class CostlyMethodsTest {
   }
 
   private void submit(String kind, Ticket ticket, int millis, Consumer<Outcome> finished) {
-    var turn = new TurnExecution(kind, ticket, () -> DONE, finished, () -> {});
+    var turn = new TurnExecution(TurnTask.of(kind, ticket, () -> DONE, finished, () -> {}));
     millisOfTurns.put(turn, millis);
     loop.execute(
         () -> {
@@ -212,11 +213,10 @@ class CostlyMethodsTest {
         });
   }
 
-  private boolean run(TurnExecution turn) {
+  private void run(TurnExecution turn) {
     int millis = millisOfTurns.remove(turn);
     loop.standStill(millis);
     costly.ran(turn, millis * MILLI);
-    turn.finish(DONE);
-    return true;
+    turn.finish(DONE, millis * MILLI, loop.nanoTime());
   }
 }

@@ -1,5 +1,11 @@
 package io.tenure.runtime.scheduling;
 
+import io.tenure.loop.LoopPool;
+import io.tenure.net.Echo;
+import java.io.IOException;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import static io.tenure.runtime.TestObject.returned;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -21,7 +27,8 @@ class HostLoopsTest {
   private static final int LOOPS = 3;
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
-  @AutoClose private final HostLoops loops = new HostLoops("host", LOOPS);
+  private final LoopPool pool = HostLoops.newPool("serve", LOOPS + 1);
+  @AutoClose private final HostLoops loops = new HostLoops(pool, "host", LOOPS);
 
   @Test
   void idleLoops_shareOneThread_andPartAgainUnderLoad() {
@@ -31,25 +38,47 @@ class HostLoopsTest {
     IntStream.range(0, LOOPS).forEach(i -> keepBusy(loops.get(i), enough));
     awaitThreadsInUse(LOOPS);
     enough.complete(null);
+    IntStream.range(0, LOOPS).forEach(i -> loops.get(i).every(Duration.ofMillis(100), () -> {}));
+    awaitThreadsInUse(1);
   }
 
   @Test
-  void aLoopThatKeepsChangingThreads_runsEveryTaskOnceAndInOrder() {
-    try (var moving = new HostLoop("moving");
-        var other = new HostLoop("other")) {
-      List<Integer> order = new ArrayList<>();
-      for (int i = 0; i < 20_000; i++) {
-        int number = i;
-        moving.execute(() -> order.add(number));
-        moving.carrier.handOver(moving, i % 2 == 0 ? other.home : moving.home);
-        if (i % 10 == 0) {
-          // Hangs if a wake-up is lost in a hand-over, since these loops have no timers.
-          CompletableFuture.runAsync(() -> {}, moving).join();
-        }
-      }
-      assertThat(CompletableFuture.supplyAsync(() -> List.copyOf(order), moving).join())
-          .isEqualTo(IntStream.range(0, 20_000).boxed().toList());
+  @EnabledOnOs(OS.LINUX)
+  void aTurnBlocksTheThreadOfTheSockets_theyAreStillServed() throws IOException {
+    var release = new Semaphore(0);
+    try (var echo = new Echo(pool)) {
+      var begun = new CompletableFuture<Thread>();
+      Thread shared = echo.thread();
+      loops.get(0).run("blocking", () -> block(begun, release), _ -> {}, () -> {});
+
+      assertThat(begun.join()).isSameAs(shared);
+      assertThat(echo.exchange(7)).isEqualTo(7);
+    } finally {
+      release.release();
     }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aMethodIsSlowNowAndThen_itsLoopLeavesTheThreadOfTheSockets() throws IOException {
+    try (var echo = new Echo(pool)) {
+      HostLoop loop = loops.get(0);
+      Supplier<Outcome> slow =
+          () -> {
+            LockSupport.parkNanos(Duration.ofMillis(3).toNanos());
+            return returned("null");
+          };
+      // This keeps the thread only a tenth busy.
+      loop.every(Duration.ofMillis(30), () -> loop.run("slow", slow, _ -> {}, () -> {}));
+
+      await().atMost(PATIENCE).until(() -> echo.isApartFrom(loop));
+    }
+  }
+
+  private static Outcome block(CompletableFuture<Thread> begun, Semaphore release) {
+    begun.complete(Thread.currentThread());
+    release.acquireUninterruptibly();
+    return returned("null");
   }
 
   @Test
@@ -59,17 +88,7 @@ class HostLoopsTest {
     var outcome = new CompletableFuture<Outcome>();
     var begun = new CompletableFuture<Thread>();
 
-    loops
-        .get(1)
-        .run(
-            "blocking",
-            () -> {
-              begun.complete(Thread.currentThread());
-              release.acquireUninterruptibly();
-              return returned("null");
-            },
-            outcome::complete,
-            () -> {});
+    loops.get(1).run("blocking", () -> block(begun, release), outcome::complete, () -> {});
 
     Thread blocked = begun.join();
     assertThat(threadsInUse()).doesNotContain(blocked);

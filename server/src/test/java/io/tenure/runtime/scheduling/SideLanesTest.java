@@ -1,5 +1,6 @@
 package io.tenure.runtime.scheduling;
 
+import io.tenure.runtime.TurnTask;
 import static io.tenure.runtime.scheduling.SideLanes.ASSURED_THREADS;
 import static io.tenure.runtime.scheduling.SideLanes.FIRST_SPELL_NANOS;
 import static io.tenure.runtime.scheduling.SideLanes.LONGEST_SPELL_NANOS;
@@ -60,8 +61,8 @@ class SideLanesTest {
   private SideLanes lanes = new SideLanes(loop, SideLimits.LARGEST, running::add, backOnLoop::add);
 
   private TurnExecution turn(String kind) {
-    return new TurnExecution(
-        kind, Ticket.PLAIN, () -> DONE, answers::add, () -> answers.add("abandoned"));
+    return new TurnExecution(TurnTask.of(
+        kind, Ticket.PLAIN, () -> DONE, answers::add, () -> answers.add("abandoned")));
   }
 
   private void stallOnce(String kind) {
@@ -150,7 +151,7 @@ class SideLanesTest {
 
   private TurnExecution divertWithHabit(int habit) {
     var ticket = new Ticket(habit, loop.nanoTime(), 1, /* mayBeRefused= */ true);
-    var turn = new TurnExecution("mill", ticket, () -> DONE, answers::add, () -> {});
+    var turn = new TurnExecution(TurnTask.of("mill", ticket, () -> DONE, answers::add, () -> {}));
     assertThat(lanes.divert(turn)).isTrue();
     return turn;
   }
@@ -324,7 +325,7 @@ class SideLanesTest {
     int lost = 0;
     for (int minute = 0; minute < 24 * 60; minute++) {
       for (int i = 0; i < 100; i++) {
-        lanes.divert(new TurnExecution("stuck", aside, () -> DONE, _ -> {}, () -> {}));
+        lanes.divert(new TurnExecution(TurnTask.of("stuck", aside, () -> DONE, _ -> {}, () -> {})));
       }
       for (; !running.isEmpty(); lost++) {
         lanes.abandon(running.removeFirst());

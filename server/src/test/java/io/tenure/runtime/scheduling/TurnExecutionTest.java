@@ -1,5 +1,6 @@
 package io.tenure.runtime.scheduling;
 
+import io.tenure.runtime.TurnTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.runtime.Outcome;
@@ -16,7 +17,7 @@ class TurnExecutionTest {
   void aThreadRemembersAFinishedTurn_thatKeepsNoneOfItsState() {
     TurnExecution turn = turnWithState();
 
-    turn.finish(new Outcome.Failed("no matter"));
+    turn.finish(new Outcome.Failed("no matter"), 0, 0);
     System.gc();
 
     assertThat(state.get()).isNull();
@@ -26,6 +27,6 @@ class TurnExecutionTest {
   private TurnExecution turnWithState() {
     List<Outcome> outcomes = new ArrayList<>();
     state = new WeakReference<>(outcomes);
-    return new TurnExecution("kind", Ticket.PLAIN, () -> null, outcomes::add, outcomes::clear);
+    return new TurnExecution(TurnTask.of("kind", Ticket.PLAIN, () -> null, outcomes::add, outcomes::clear));
   }
 }

@@ -76,11 +76,7 @@ final class Patches {
             scheduling + "TurnThread.start\\(",
             Hook.of(ThreadSubclasses.class, "start")),
         replaceMethod(
-            scheduling + "TurnThread", "current(", Hook.of(ThreadSubclasses.class, "current")),
-        redirectCalls(
-            scheduling + "LoopThread",
-            ".*/LockSupport.unpark",
-            Hook.of(ThreadSubclasses.class, "unpark")));
+            scheduling + "TurnThread", "current(", Hook.of(ThreadSubclasses.class, "current")));
   }
 
   /** What a real process has to itself, and simulated ones would otherwise share. */

@@ -1,6 +1,5 @@
-package io.tenure.net;
+package io.tenure.loop;
 
-import io.tenure.loop.Beat;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
@@ -56,9 +55,8 @@ final class PollPace {
     }
     eventsInWindow += events;
     if (!beat.isNone() && events > 0) {
-      // Hosts send their batches on the beat, so this is in time for what it reads to catch one.
-      long aheadNanos = beat.periodNanos() * 3 / 8;
-      nextPollNanos = beat.firstAfter(begunNanos + aheadNanos) - aheadNanos;
+      // Hosts send their batches on the beat too, at the end of the pass that this poll begins.
+      nextPollNanos = beat.firstAfter(begunNanos);
     }
   }
 

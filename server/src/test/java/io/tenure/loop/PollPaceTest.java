@@ -1,10 +1,9 @@
-package io.tenure.net;
+package io.tenure.loop;
 
-import static io.tenure.net.PollPace.BUSY_PERIOD_NANOS;
-import static io.tenure.net.PollPace.LONGEST_PERIOD_NANOS;
+import static io.tenure.loop.PollPace.BUSY_PERIOD_NANOS;
+import static io.tenure.loop.PollPace.LONGEST_PERIOD_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.loop.Beat;
 import org.junit.jupiter.api.Test;
 
 class PollPaceTest {
@@ -51,12 +50,12 @@ class PollPaceTest {
   }
 
   @Test
-  void aPause_endsSomeTimeBeforeTheBeatOfTheBatches() {
+  void aPause_endsOnTheBeatOfTheBatches() {
     longestPauseWithRequestsEvery(MILLISECOND / 5);
 
     long pollNanos = nowNanos + pace.waitNanos(nowNanos);
     long batchNanos = Beat.atMost(LONGEST_PERIOD_NANOS).firstAtOrAfter(pollNanos);
-    assertThat(batchNanos - pollNanos).isBetween(MILLISECOND, 2 * MILLISECOND);
+    assertThat(pollNanos).isEqualTo(batchNanos);
   }
 
   @Test
