@@ -37,7 +37,7 @@ class ForgedCallTest {
     var host =
         new StubbedHost(
             new ManualLoop(),
-            (_, _, _, _) -> {},
+            _ -> {},
             IdleRelease.after(Duration.ofMinutes(1)),
             1 << 20,
             replies::add);

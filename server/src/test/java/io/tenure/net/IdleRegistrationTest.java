@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Timeout;
 class IdleRegistrationTest {
   private static final int ANSWER_BYTES = 8 << 20;
 
-  private final EventLoopGroup loop = Sockets.newNappingLoops("test", 1, _ -> 0);
+  private final EventLoopGroup loop = Sockets.newLoops("test", 1);
   private final Socket client = new Socket();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private Channel served;

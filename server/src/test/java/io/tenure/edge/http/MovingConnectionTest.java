@@ -1,5 +1,7 @@
 package io.tenure.edge.http;
 
+import io.tenure.net.NettyLoop;
+import org.junit.jupiter.api.BeforeEach;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -39,10 +41,15 @@ class MovingConnectionTest {
   private static final String REQUEST = "GET /metrics HTTP/1.1\r\n\r\n";
   private static final int REQUESTS = 2000;
 
-  private final EventLoopGroup loops = Sockets.newLoopsForClients("test", 2, _ -> Long.MAX_VALUE);
+  private final EventLoopGroup loops = Sockets.newLoops("test", 2);
   private final List<Routes> routes = List.of(routesOn(loops.next()), routesOn(loops.next()));
   private final Queue<EventLoop> servedBy = new ConcurrentLinkedQueue<>();
   private final AtomicInteger served = new AtomicInteger();
+
+  @BeforeEach
+  void allowPauses() {
+    routes.forEach(it -> NettyLoop.of(it.loop).allowPauses(() -> Long.MAX_VALUE, true));
+  }
 
   @AfterEach
   void stop() {

@@ -1,5 +1,6 @@
 package io.tenure.runtime.scheduling;
 
+import java.util.TreeMap;
 import io.tenure.runtime.TurnTask;
 import static io.tenure.runtime.scheduling.SideLanes.ASSURED_THREADS;
 import static io.tenure.runtime.scheduling.SideLanes.FIRST_SPELL_NANOS;
@@ -23,13 +24,13 @@ class SideLanesTest {
   private static final Outcome DONE = TestObject.returned("null");
 
   private static final class ManualLoop implements Loop {
-    private final Timers timers = new Timers();
+    private final TreeMap<Long, List<Runnable>> timers = new TreeMap<>();
     private long now;
 
     void pass(long nanos) {
       now += nanos;
-      for (Runnable due = timers.pollDue(now); due != null; due = timers.pollDue(now)) {
-        due.run();
+      while (!timers.headMap(now, true).isEmpty()) {
+        timers.pollFirstEntry().getValue().forEach(Runnable::run);
       }
     }
 
@@ -50,7 +51,7 @@ class SideLanesTest {
 
     @Override
     public void after(long delayNanos, Runnable task) {
-      timers.add(now, delayNanos, task);
+      timers.computeIfAbsent(now + delayNanos, _ -> new ArrayList<>()).add(task);
     }
   }
 
