@@ -7,12 +7,15 @@ import io.tenure.cluster.Context;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.routing.Hints;
 import io.tenure.edge.routing.RoutedCall;
+import io.tenure.telemetry.Tracing;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallRouter;
+import io.tenure.wire.CallerInfo;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -39,13 +42,14 @@ public final class HostLane implements CallRouter, Receiver {
     long startedNanos = context.nanoTime();
     var invocation =
         new Invocation(
-            call.getObject(),
-            call.getMethod(),
-            call.getArguments(),
+            call.body(),
             false,
-            call.getKey(),
             "",
-            call.getQuorum());
+            call.getQuorum(),
+            CallerInfo.getDefaultInstance(),
+            Tracing.UNTRACED,
+            List.of(),
+            "");
     RoutedCall.Arrival arrival =
         (result, reply, _) ->
             context.loop().execute(() -> then.accept(reply != null ? reply : unanswered(result)));
@@ -58,7 +62,7 @@ public final class HostLane implements CallRouter, Receiver {
           long spentMillis = NANOSECONDS.toMillis(context.nanoTime() - startedNanos);
           int leftMillis = (int) (call.getTimeLeftMillis() - spentMillis);
           // The key is the host's own choice, even if it is empty: a message needs none.
-          attempt.setOrigin(call.getOrigin()).setKey(call.getKey()).clearEdgeKey();
+          attempt.setOrigin(call.getOrigin()).setBody(call.body()).setEdgeKey(false);
           attempt.setRivalKey(call.getRivalKey()).setMarkerKey(call.getMarkerKey());
           attempt.setTimeLeftMillis(Math.min(leftMillis, attempt.getTimeLeftMillis()));
           if (call.hasTrace()) {
