@@ -48,7 +48,9 @@ final class Carrier {
   /** The latest reading. Only the thread writes it. */
   private final AtomicLong clock = new AtomicLong(System.nanoTime());
 
-  /** Those without sockets come first. It changes under the pool's lock, and is empty at the end. */
+  /**
+   * Those without sockets come first. It changes under the pool's lock, and is empty at the end.
+   */
   private volatile CarriedLoop[] assigned = NONE;
 
   private volatile Thread thread;

@@ -74,9 +74,9 @@ public final class LoopPool {
   }
 
   /**
-   * For a pool whose tasks may block, and whose loops have no sockets. A thread that has been in one
-   * task for some milliseconds is left to that task's loop, and its other loops get a new thread,
-   * however many there are. Any thread may call this, and some thread should do so often.
+   * For a pool whose tasks may block, and whose loops have no sockets. A thread that has been in
+   * one task for some milliseconds is left to that task's loop, and its other loops get a new
+   * thread, however many there are. Any thread may call this, and some thread should do so often.
    */
   public void freeBlockedLoops() {
     for (Carrier carrier : carriers) {
@@ -159,7 +159,8 @@ public final class LoopPool {
     account.reviewedNanos = nowNanos;
     account.load = usedNanos(loops) / passedNanos;
     account.busyReviews = account.load > SPLIT_ABOVE ? account.busyReviews + 1 : 0;
-    Carrier other = loops.stream().allMatch(LoopPool::canShare) ? calmestBeside(carrier, nowNanos) : null;
+    Carrier other =
+        loops.stream().allMatch(LoopPool::canShare) ? calmestBeside(carrier, nowNanos) : null;
     double otherLoad = other == null ? Double.MAX_VALUE : other.account.loadAt(nowNanos, other);
     List<CarriedLoop> leaving = List.of();
     if (account.load + otherLoad >= MERGE_BELOW) {

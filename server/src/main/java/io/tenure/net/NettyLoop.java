@@ -29,7 +29,8 @@ public final class NettyLoop extends CarriedLoop {
   }
 
   /**
-   * Says how long the loop, when it is busy, may leave its sockets unread. That is asked on the loop.
+   * Says how long the loop, when it is busy, may leave its sockets unread. That is asked on the
+   * loop.
    *
    * @param mayDelayTasks whether its timers and other threads' tasks may wait for a poll that is
    *     under a millisecond away. Its answers then go out in the same pass in which it reads.

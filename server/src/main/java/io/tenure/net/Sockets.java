@@ -1,8 +1,5 @@
 package io.tenure.net;
 
-import io.tenure.loop.LoopPool;
-import java.util.function.Supplier;
-import io.netty.channel.IoEventLoop;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
@@ -12,19 +9,19 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tenure.loop.LoopPool;
 import io.tenure.net.detour.PacketCounts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,7 +29,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.concurrent.Executor;
-import java.util.function.ToLongFunction;
+import java.util.function.Supplier;
 
 /** Netty's set-up: epoll where there is one, and NIO elsewhere. */
 public final class Sockets {
@@ -59,8 +56,7 @@ public final class Sockets {
 
   /** Each of these loops has a thread to itself. */
   public static EventLoopGroup newLoops(String name, int count) {
-    return newLoops(
-        count, () -> new LoopPool(name, 1, (it, work) -> newThread(it, work).start()));
+    return newLoops(count, () -> new LoopPool(name, 1, (it, work) -> newThread(it, work).start()));
   }
 
   /** {@code pools} is asked once for each loop. See {@link NettyLoop#of}. */

@@ -1,6 +1,5 @@
 package io.tenure.node;
 
-import io.tenure.loop.LoopPool;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tag;
@@ -18,6 +17,7 @@ import io.tenure.host.ResultRouter;
 import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.loop.Loop;
+import io.tenure.loop.LoopPool;
 import io.tenure.net.Mailbox;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.CodeGate;

@@ -155,7 +155,17 @@ final class Node implements NodeControls {
             task -> Thread.ofPlatform().name("deployment-note").start(task));
     CodeGate gate = lastWords.<CodeGate>map(it -> it.running).orElse(CodeGate.OPEN);
     host =
-        code.map(it -> new HostRole(options, wiring, sockets.serving, it, trust, heap, gate, catchUp::isCatchingUp));
+        code.map(
+            it ->
+                new HostRole(
+                    options,
+                    wiring,
+                    sockets.serving,
+                    it,
+                    trust,
+                    heap,
+                    gate,
+                    catchUp::isCatchingUp));
     code.ifPresent(it -> reloader.watch(it::reload));
     if (options.has(Role.STORE) || options.has(Role.COORDINATOR)) {
       replicas = Optional.of(new ReplicaRoles(options, wiring, folder));

@@ -1,19 +1,13 @@
 package io.tenure.node;
 
-import io.tenure.loop.LoopPool;
-import io.tenure.runtime.scheduling.HostLoops;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.tenure.loop.CpuLoad;
+import io.tenure.loop.LoopPool;
 import io.tenure.net.Sockets;
+import io.tenure.runtime.scheduling.HostLoops;
 import io.tenure.wire.Role;
-import java.util.HashSet;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -9,7 +9,6 @@ import io.tenure.flow.NodeBudget;
 import io.tenure.loop.Loop;
 import io.tenure.net.Mailbox;
 import io.tenure.net.Transport;
-import io.tenure.stalls.StallRecorder;
 import io.tenure.telemetry.Tracing;
 import io.tenure.wire.Address;
 import io.tenure.wire.Formats;
@@ -34,11 +33,7 @@ final class Wiring {
   private volatile Layout layout = Layout.NONE;
   private volatile Layout servedLayout = Layout.NONE;
 
-  Wiring(
-      NodeInfo self,
-      Transport transport,
-      MeterRegistry meters,
-      Tracing tracing) {
+  Wiring(NodeInfo self, Transport transport, MeterRegistry meters, Tracing tracing) {
     this.tracing = tracing;
     this.self = self;
     this.transport = transport;

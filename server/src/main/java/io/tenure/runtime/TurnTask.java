@@ -3,6 +3,7 @@ package io.tenure.runtime;
 import io.tenure.loop.Loop;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+
 /**
  * One run of an object's code, as {@link Turns} sees it. After {@link #run}, exactly one of {@link
  * #finished} and {@link #abandoned} is called, on the loop. A task that is {@link Turns#REFUSED} is

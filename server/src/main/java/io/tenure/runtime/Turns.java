@@ -19,8 +19,8 @@ public interface Turns {
   }
 
   /**
-   * Runs the task soon, but not within this call and not necessarily on the loop's thread. It may be
-   * put behind others, or {@link #REFUSED}, by its ticket.
+   * Runs the task soon, but not within this call and not necessarily on the loop's thread. It may
+   * be put behind others, or {@link #REFUSED}, by its ticket.
    */
   void run(TurnTask task);
 

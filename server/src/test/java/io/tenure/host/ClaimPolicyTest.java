@@ -23,8 +23,7 @@ class ClaimPolicyTest {
   private final StubbedHost host =
       new StubbedHost(
           loop,
-          task ->
-              loop.after(ofMillis(500).toNanos(), () -> task.runAndFinish(loop)),
+          task -> loop.after(ofMillis(500).toNanos(), () -> task.runAndFinish(loop)),
           IdleRelease.after(ofMinutes(10)),
           1L << 30,
           reply -> replies.put(reply.getId(), reply));

@@ -22,8 +22,7 @@ class DeadlineTest {
   private final StubbedHost host =
       new StubbedHost(
           loop,
-          task ->
-              loop.after(Duration.ofSeconds(1).toNanos(), () -> task.runAndFinish(loop)),
+          task -> loop.after(Duration.ofSeconds(1).toNanos(), () -> task.runAndFinish(loop)),
           IdleRelease.after(Duration.ofHours(1)),
           1L << 30,
           replies::add);

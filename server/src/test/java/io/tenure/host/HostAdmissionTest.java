@@ -1,6 +1,5 @@
 package io.tenure.host;
 
-import io.tenure.runtime.TurnTask;
 import static io.tenure.flow.OverloadDetector.ON_TARGET;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,8 +8,8 @@ import io.tenure.cluster.Layout;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.loop.Loop;
 import io.tenure.loop.ManualLoop;
-import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
+import io.tenure.runtime.TurnTask;
 import io.tenure.runtime.Turns;
 import io.tenure.wire.Batches;
 import io.tenure.wire.Call;
@@ -23,8 +22,6 @@ import io.tenure.wire.WakeUp;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class HostAdmissionTest {
@@ -78,7 +75,9 @@ class HostAdmissionTest {
     public void run(TurnTask task) {
       tickets.add(task.ticket());
       loop.execute(
-          () -> task.finished(refusesTurns ? REFUSED : task.run(loop.nanoTime()), 0, loop.nanoTime()));
+          () ->
+              task.finished(
+                  refusesTurns ? REFUSED : task.run(loop.nanoTime()), 0, loop.nanoTime()));
     }
   }
 

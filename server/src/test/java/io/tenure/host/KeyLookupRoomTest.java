@@ -1,10 +1,10 @@
 package io.tenure.host;
 
-import io.tenure.runtime.Turns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.loop.ManualLoop;
+import io.tenure.runtime.Turns;
 import io.tenure.wire.Call;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyRecord;

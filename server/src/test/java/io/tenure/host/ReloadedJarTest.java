@@ -1,6 +1,5 @@
 package io.tenure.host;
 
-import io.tenure.runtime.Turns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.api.Cell;
@@ -9,6 +8,7 @@ import io.tenure.api.ReadOnly;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.loop.ManualLoop;
 import io.tenure.runtime.Application;
+import io.tenure.runtime.Turns;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallerInfo;
 import io.tenure.wire.Reply;

@@ -1,6 +1,5 @@
 package io.tenure.host;
 
-import io.tenure.runtime.Turns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -10,6 +9,7 @@ import io.tenure.api.Presence;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.loop.ManualLoop;
 import io.tenure.runtime.Application;
+import io.tenure.runtime.Turns;
 import io.tenure.wire.Call;
 import io.tenure.wire.Order;
 import io.tenure.wire.PresenceReport;

@@ -1,6 +1,5 @@
 package io.tenure.host;
 
-import io.tenure.runtime.Turns;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import io.tenure.host.lease.IdleRelease;
 import io.tenure.loop.ManualLoop;
 import io.tenure.quillroom.Counter;
 import io.tenure.runtime.Application;
+import io.tenure.runtime.Turns;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClusterMap;
@@ -28,11 +28,7 @@ class TrialsTest {
   private final List<Reply> replies = new ArrayList<>();
   private final StubbedHost host =
       new StubbedHost(
-          loop,
-          Turns.unwatchedOn(loop),
-          IdleRelease.after(ofMinutes(10)),
-          1L << 30,
-          replies::add);
+          loop, Turns.unwatchedOn(loop), IdleRelease.after(ofMinutes(10)), 1L << 30, replies::add);
 
   private Application jar = Application.of(Counter.class);
 

@@ -94,16 +94,19 @@ class LoopPoolTest {
     for (int round = 0; round < 30; round++) {
       var own = new LoopPool("changing", 2);
       List<CarriedLoop> loops = IntStream.range(0, 4).mapToObj(_ -> own.newLoop()).toList();
-      List<List<Integer>> orders = loops.stream().<List<Integer>>map(_ -> new ArrayList<>()).toList();
+      List<List<Integer>> orders =
+          loops.stream().<List<Integer>>map(_ -> new ArrayList<>()).toList();
       for (int i = 0; i < 400; i++) {
         int number = i;
         // These end at about the moment at which their thread is taken for blocked.
         long pauseNanos = i % 99 == 0 ? 4_800_000 + round * 10_000L : 0;
-        loops.get(i % 4).execute(
-            () -> {
-              LockSupport.parkNanos(pauseNanos);
-              orders.get(number % 4).add(number);
-            });
+        loops
+            .get(i % 4)
+            .execute(
+                () -> {
+                  LockSupport.parkNanos(pauseNanos);
+                  orders.get(number % 4).add(number);
+                });
       }
       for (int i = 0; i < 4; i++) {
         var order = CompletableFuture.supplyAsync(orders.get(i)::stream, loops.get(i));
@@ -131,7 +134,9 @@ class LoopPoolTest {
       enough.complete(null);
       exchangeWith(one, other);
 
-      await().atMost(PATIENCE).until(() -> !one.isApartFrom(other.loop) && !other.isApartFrom(first));
+      await()
+          .atMost(PATIENCE)
+          .until(() -> !one.isApartFrom(other.loop) && !other.isApartFrom(first));
       exchangeWith(one, other);
     }
   }

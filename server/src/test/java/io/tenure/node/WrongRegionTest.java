@@ -26,8 +26,7 @@ class WrongRegionTest {
           .build();
 
   private final DefaultEventLoop loop = new DefaultEventLoop();
-  private final Wiring wiring =
-      new Wiring(SELF, new Transport(SELF, loop, _ -> 0), null, null);
+  private final Wiring wiring = new Wiring(SELF, new Transport(SELF, loop, _ -> 0), null, null);
 
   @AfterEach
   void stop() {

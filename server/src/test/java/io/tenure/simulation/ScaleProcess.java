@@ -84,8 +84,7 @@ final class ScaleProcess implements Member.Owner {
   }
 
   private static Host newHost(Context context) {
-    Turns turns =
-        Turns.unwatchedOn(context.loop());
+    Turns turns = Turns.unwatchedOn(context.loop());
     return new Host(
         context,
         TYPES::type,

@@ -1,10 +1,10 @@
 package io.tenure.simulation;
 
-import io.tenure.runtime.TurnTask;
 import io.tenure.loop.Loop;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
 import io.tenure.runtime.TurnState;
+import io.tenure.runtime.TurnTask;
 import io.tenure.runtime.Turns;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;

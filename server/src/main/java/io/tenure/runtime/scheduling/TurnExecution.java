@@ -1,10 +1,8 @@
 package io.tenure.runtime.scheduling;
 
-import io.tenure.runtime.TurnTask;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
+import io.tenure.runtime.TurnTask;
 
 /**
  * One run of the user's code. The lock matters only once the turn is off the loop: it keeps the
@@ -19,7 +17,9 @@ final class TurnExecution {
 
   private final Ticket.Mode mode;
 
-  /** Null once it has finished. It holds all that the turn has read and written, and its classes. */
+  /**
+   * Null once it has finished. It holds all that the turn has read and written, and its classes.
+   */
   private TurnTask task;
 
   /** Null until the turn has to wait. */
@@ -42,7 +42,9 @@ final class TurnExecution {
     this.mode = task.mode();
   }
 
-  /** Only the loop may ask, and for the first time before the turn has finished or been abandoned. */
+  /**
+   * Only the loop may ask, and for the first time before the turn has finished or been abandoned.
+   */
   Ticket ticket() {
     if (ticket == null) {
       ticket = task.ticket();

@@ -1,8 +1,8 @@
 package io.tenure.runtime.scheduling;
 
+import com.sun.management.ThreadMXBean;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.util.concurrent.FastThreadLocalThread;
-import com.sun.management.ThreadMXBean;
 import io.tenure.loop.Niceness;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.loading.JarLoader;

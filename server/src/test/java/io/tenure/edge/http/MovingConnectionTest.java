@@ -1,7 +1,5 @@
 package io.tenure.edge.http;
 
-import io.tenure.net.NettyLoop;
-import org.junit.jupiter.api.BeforeEach;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +14,7 @@ import io.tenure.admin.ClusterControls;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.yjs.YjsProtocol;
 import io.tenure.net.FreePorts;
+import io.tenure.net.NettyLoop;
 import io.tenure.net.Sockets;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -32,6 +31,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 

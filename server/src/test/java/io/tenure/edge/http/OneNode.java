@@ -114,7 +114,9 @@ final class OneNode implements NodeControls {
     lane = new Lane(context(edge), new Hints(100), Budgets.ofHeap());
     receivers.put(edge, lane);
     Turns turns =
-        task -> loop.execute(() -> task.finished(outcomes.apply(task.run(loop.nanoTime())), 0, loop.nanoTime()));
+        task ->
+            loop.execute(
+                () -> task.finished(outcomes.apply(task.run(loop.nanoTime())), 0, loop.nanoTime()));
     Address host = Address.host(ID);
     Address routerAddress = Address.hostLane(ID, 0);
     var router = new HostLane(context(routerAddress), new Hints(100), Budgets.ofHeap());

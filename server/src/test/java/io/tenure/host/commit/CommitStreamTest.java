@@ -1,12 +1,12 @@
 package io.tenure.host.commit;
 
-import io.tenure.runtime.Turns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tenure.host.StubbedHost;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.loop.ManualLoop;
+import io.tenure.runtime.Turns;
 import io.tenure.wire.Call;
 import io.tenure.wire.Status;
 import java.time.Duration;

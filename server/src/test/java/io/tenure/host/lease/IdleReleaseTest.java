@@ -1,12 +1,12 @@
 package io.tenure.host.lease;
 
-import io.tenure.runtime.Turns;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.host.StubbedHost;
 import io.tenure.loop.ManualLoop;
+import io.tenure.runtime.Turns;
 import io.tenure.wire.Call;
 import java.time.Duration;
 import java.util.stream.IntStream;

@@ -1,11 +1,11 @@
 package io.tenure.host.lease;
 
-import io.tenure.runtime.Turns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tenure.host.StubbedHost;
 import io.tenure.loop.ManualLoop;
+import io.tenure.runtime.Turns;
 import io.tenure.wire.Call;
 import io.tenure.wire.Contested;
 import io.tenure.wire.Reply;

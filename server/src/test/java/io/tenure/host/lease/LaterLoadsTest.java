@@ -1,6 +1,5 @@
 package io.tenure.host.lease;
 
-import io.tenure.runtime.Turns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +8,7 @@ import io.tenure.api.DurableObject;
 import io.tenure.host.StubbedHost;
 import io.tenure.loop.ManualLoop;
 import io.tenure.runtime.Application;
+import io.tenure.runtime.Turns;
 import io.tenure.wire.Call;
 import io.tenure.wire.Contested;
 import io.tenure.wire.Status;

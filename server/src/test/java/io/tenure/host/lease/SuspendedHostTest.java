@@ -1,10 +1,10 @@
 package io.tenure.host.lease;
 
-import io.tenure.runtime.Turns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.host.StubbedHost;
 import io.tenure.loop.ManualLoop;
+import io.tenure.runtime.Turns;
 import io.tenure.wire.Call;
 import io.tenure.wire.Status;
 import java.time.Duration;

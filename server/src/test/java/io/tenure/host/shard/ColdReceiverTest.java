@@ -1,7 +1,5 @@
 package io.tenure.host.shard;
 
-import io.tenure.runtime.TurnTask;
-import io.tenure.runtime.Outcome;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.host.StubbedHost;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.loop.ManualLoop;
+import io.tenure.runtime.Outcome;
+import io.tenure.runtime.TurnTask;
 import io.tenure.wire.Batch;
 import io.tenure.wire.Call;
 import java.time.Duration;
@@ -32,9 +32,7 @@ class ColdReceiverTest {
   private final StubbedHost host =
       new StubbedHost(
           loop,
-          task ->
-              loop.after(
-                  waitForThread.toNanos(), () -> runTaking(task)),
+          task -> loop.after(waitForThread.toNanos(), () -> runTaking(task)),
           IdleRelease.after(ofMinutes(10)),
           1L << 30,
           _ -> {});

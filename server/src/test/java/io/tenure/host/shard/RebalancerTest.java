@@ -1,6 +1,5 @@
 package io.tenure.host.shard;
 
-import io.tenure.runtime.Turns;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.host.StubbedHost;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.loop.ManualLoop;
+import io.tenure.runtime.Turns;
 import io.tenure.wire.Call;
 import io.tenure.wire.Status;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package io.tenure.host.shard;
 
-import io.tenure.runtime.Turns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.host.StubbedHost;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.loop.ManualLoop;
+import io.tenure.runtime.Turns;
 import io.tenure.wire.Call;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Status;

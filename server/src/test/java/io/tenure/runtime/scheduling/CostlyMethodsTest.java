@@ -1,12 +1,12 @@
 package io.tenure.runtime.scheduling;
 
-import io.tenure.runtime.TurnTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.loop.ManualLoop;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TestObject;
 import io.tenure.runtime.Ticket;
+import io.tenure.runtime.TurnTask;
 import io.tenure.runtime.Turns;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -155,7 +155,8 @@ class CostlyMethodsTest {
 
   @Test
   void aCheapMethodMeetsOnePause_itsTurnsStillRunAtOnce() {
-    var turn = new TurnExecution(TurnTask.of("unlucky", Ticket.PLAIN, () -> DONE, _ -> {}, () -> {}));
+    var turn =
+        new TurnExecution(TurnTask.of("unlucky", Ticket.PLAIN, () -> DONE, _ -> {}, () -> {}));
     costly.ran(turn, 3000 * MILLI);
 
     assertThat(costly.defer(turn)).isFalse();

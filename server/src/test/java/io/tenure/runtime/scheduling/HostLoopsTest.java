@@ -1,26 +1,25 @@
 package io.tenure.runtime.scheduling;
 
-import io.tenure.loop.LoopPool;
-import io.tenure.net.Echo;
-import java.io.IOException;
-import java.util.function.Supplier;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
 import static io.tenure.runtime.TestObject.returned;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tenure.loop.LoopPool;
+import io.tenure.net.Echo;
 import io.tenure.runtime.Outcome;
+import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 @Timeout(120)
 class HostLoopsTest {

@@ -1,7 +1,5 @@
 package io.tenure.runtime.scheduling;
 
-import java.util.TreeMap;
-import io.tenure.runtime.TurnTask;
 import static io.tenure.runtime.scheduling.SideLanes.ASSURED_THREADS;
 import static io.tenure.runtime.scheduling.SideLanes.FIRST_SPELL_NANOS;
 import static io.tenure.runtime.scheduling.SideLanes.LONGEST_SPELL_NANOS;
@@ -15,9 +13,11 @@ import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TestObject;
 import io.tenure.runtime.Ticket;
+import io.tenure.runtime.TurnTask;
 import io.tenure.runtime.Turns;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class SideLanesTest {
@@ -62,8 +62,8 @@ class SideLanesTest {
   private SideLanes lanes = new SideLanes(loop, SideLimits.LARGEST, running::add, backOnLoop::add);
 
   private TurnExecution turn(String kind) {
-    return new TurnExecution(TurnTask.of(
-        kind, Ticket.PLAIN, () -> DONE, answers::add, () -> answers.add("abandoned")));
+    return new TurnExecution(
+        TurnTask.of(kind, Ticket.PLAIN, () -> DONE, answers::add, () -> answers.add("abandoned")));
   }
 
   private void stallOnce(String kind) {

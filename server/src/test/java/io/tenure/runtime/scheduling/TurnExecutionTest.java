@@ -1,10 +1,10 @@
 package io.tenure.runtime.scheduling;
 
-import io.tenure.runtime.TurnTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
+import io.tenure.runtime.TurnTask;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +27,7 @@ class TurnExecutionTest {
   private TurnExecution turnWithState() {
     List<Outcome> outcomes = new ArrayList<>();
     state = new WeakReference<>(outcomes);
-    return new TurnExecution(TurnTask.of("kind", Ticket.PLAIN, () -> null, outcomes::add, outcomes::clear));
+    return new TurnExecution(
+        TurnTask.of("kind", Ticket.PLAIN, () -> null, outcomes::add, outcomes::clear));
   }
 }
