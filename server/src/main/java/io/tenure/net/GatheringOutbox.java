@@ -50,10 +50,9 @@ public final class GatheringOutbox implements Outbox {
 
   @Override
   public void send(Address to, Message message) {
-    // A batch has done its gathering already, and every write in it is waiting. It only lets the
-    // other loops of this thread finish theirs, so that the shard's thread wakes once for all.
+    // A batch has done its gathering already, and every write in it is waiting.
     if (message instanceof Batch) {
-      loop.executeFirst(() -> outbox.send(to, message));
+      outbox.send(to, message);
       return;
     }
     if (!to.node().equals(from.node()) || !pack(to, message)) {

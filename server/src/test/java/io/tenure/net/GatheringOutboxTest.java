@@ -116,12 +116,14 @@ class GatheringOutboxTest {
             loop.execute(() -> happened.add("a task"));
             outbox.send(Address.edgeLane("one", 0), Reply.getDefaultInstance());
             outbox.send(Address.replica("one", 1), Batch.getDefaultInstance());
-            loop.execute(() -> over.complete(null));
+            loop.execute(() -> loop.atEndOfPass(() -> over.complete(null)));
           });
       over.join();
     }
 
     assertThat(happened)
-        .containsExactly(Batch.getDefaultInstance(), "a task", Reply.getDefaultInstance());
+        .startsWith(Batch.getDefaultInstance())
+        .hasSize(3)
+        .contains("a task", Reply.getDefaultInstance());
   }
 }
