@@ -14,6 +14,7 @@ import io.tenure.admin.ClusterControls;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.yjs.YjsProtocol;
 import io.tenure.net.FreePorts;
+import io.tenure.net.NettyLoop;
 import io.tenure.net.Sockets;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -30,6 +31,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -39,10 +41,15 @@ class MovingConnectionTest {
   private static final String REQUEST = "GET /metrics HTTP/1.1\r\n\r\n";
   private static final int REQUESTS = 2000;
 
-  private final EventLoopGroup loops = Sockets.newLoopsForClients("test", 2, _ -> Long.MAX_VALUE);
+  private final EventLoopGroup loops = Sockets.newLoops("test", 2);
   private final List<Routes> routes = List.of(routesOn(loops.next()), routesOn(loops.next()));
   private final Queue<EventLoop> servedBy = new ConcurrentLinkedQueue<>();
   private final AtomicInteger served = new AtomicInteger();
+
+  @BeforeEach
+  void allowPauses() {
+    routes.forEach(it -> NettyLoop.of(it.loop).allowPauses(() -> Long.MAX_VALUE, true));
+  }
 
   @AfterEach
   void stop() {
