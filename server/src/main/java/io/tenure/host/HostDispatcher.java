@@ -11,6 +11,8 @@ import io.tenure.wire.Ping;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Shares;
 import io.tenure.wire.WakeUp;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -44,9 +46,36 @@ public record HostDispatcher(List<? extends Receiver> hosts, ResultRouter result
     }
   }
 
+  /** Each loop gets its calls together. Any other message keeps its place among them. */
   @Override
-  public Receiver receiverOf(Message message) {
-    return message instanceof Call call ? hostOfShare(call.body().share()) : this;
+  public void receiveAll(Address from, List<Message> messages) {
+    if (hosts.size() == 1) {
+      hosts.getFirst().receiveAll(from, messages);
+      return;
+    }
+    List<List<Message>> calls = new ArrayList<>(Collections.nCopies(hosts.size(), null));
+    for (int i = 0; i < messages.size(); i++) {
+      if (messages.get(i) instanceof Call call) {
+        int loop = Shares.loopOf(call.body().share(), hosts.size());
+        if (calls.get(loop) == null) {
+          calls.set(loop, new ArrayList<>());
+        }
+        calls.get(loop).add(call);
+      } else {
+        passOn(from, calls);
+        receive(from, messages.get(i));
+      }
+    }
+    passOn(from, calls);
+  }
+
+  private void passOn(Address from, List<List<Message>> calls) {
+    for (int loop = 0; loop < calls.size(); loop++) {
+      List<Message> own = calls.set(loop, null);
+      if (own != null) {
+        hosts.get(loop).receiveAll(from, own);
+      }
+    }
   }
 
   private void tellAll(Address from, Message message) {

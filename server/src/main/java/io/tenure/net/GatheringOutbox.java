@@ -2,50 +2,42 @@ package io.tenure.net;
 
 import com.google.protobuf.Message;
 import io.tenure.flow.Limiter;
+import io.tenure.loop.EndOfPass;
 import io.tenure.loop.Loop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
 import io.tenure.wire.Outbox;
-import io.tenure.wire.Receiver;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.Map;
 
 /**
- * Holds a loop's messages until it has done the work that is waiting. A receiver that got each as
- * it was made would wake, deal with it, and be asleep again before the next. What goes to another
- * loop of this process travels in a {@link Parcel}. Only the loop's own tasks may send.
+ * Holds a loop's messages until the end of its pass, and then sends those for one address together.
+ * So they change threads together, and their receiver can take them stage by stage. Only the loop's
+ * own tasks may send.
  */
 public final class GatheringOutbox implements Outbox {
   /** During a long pass, the receivers should be working too. */
   static final int MOST_GATHERED = 64;
 
-  /** A mailbox judges its room once for each parcel, so this is how far one can overfill it. */
-  private static final int PARCEL_BYTES = 256 << 10;
+  /** Most passes send to few addresses, which are quicker to search than to hash. */
+  private static final int MOST_SEARCHED = 4;
 
-  private final Loop loop;
-  private final Address from;
+  private record Parcel(Address to, List<Message> messages) {}
+
   private final Outbox outbox;
-  private final IntFunction<Receiver> localReceivers;
+  private final EndOfPass sending;
+  private final List<Parcel> parcels = new ArrayList<>();
 
-  /** Each sends one message or one parcel. */
-  private final ArrayDeque<Runnable> sendings = new ArrayDeque<>();
+  /** The parcels beyond those that are searched. */
+  private final Map<Address, Parcel> further = new HashMap<>();
 
-  /** The parcels that may take further messages without changing their order. */
-  private final List<Parcel> open = new ArrayList<>();
-
-  private final Runnable endOfPass = this::endPass;
   private int gathered;
-  private boolean scheduled;
 
-  /** {@code localReceivers} gives this process's receiver for a mailbox's number, or null. */
-  public GatheringOutbox(
-      Loop loop, Address from, Outbox outbox, IntFunction<Receiver> localReceivers) {
-    this.loop = loop;
-    this.from = from;
+  public GatheringOutbox(Loop loop, Outbox outbox) {
     this.outbox = outbox;
-    this.localReceivers = localReceivers;
+    this.sending = new EndOfPass(loop, this::sendGathered);
   }
 
   @Override
@@ -55,59 +47,48 @@ public final class GatheringOutbox implements Outbox {
       outbox.send(to, message);
       return;
     }
-    if (!to.node().equals(from.node()) || !pack(to, message)) {
-      sendings.add(() -> outbox.send(to, message));
-    }
+    parcelFor(to).messages.add(message);
     if (++gathered >= MOST_GATHERED) {
-      sendAll();
-    } else if (!scheduled) {
-      scheduled = true;
-      loop.atEndOfPass(endOfPass);
+      sendGathered();
+    } else {
+      sending.request();
     }
   }
 
   @Override
   public boolean hasRoomFor(Address to, int messageBytes) {
     if (messageBytes > Limiter.SMALL_BYTES) {
-      sendAll();
+      sendGathered();
     }
     return outbox.hasRoomFor(to, messageBytes);
   }
 
-  /** Returns false if this message for our own process has to go by itself. */
-  private boolean pack(Address to, Message message) {
-    Receiver receiver = Parcel.takes(message) ? localReceivers.apply(to.mailbox()) : null;
-    if (receiver == null || !(receiver.receiverOf(message) instanceof Mailbox mailbox)) {
-      open.clear();
-      return false;
-    }
-    parcelFor(mailbox).add(message);
-    return true;
-  }
-
-  private Parcel parcelFor(Mailbox mailbox) {
-    for (int i = 0; i < open.size(); i++) {
-      Parcel parcel = open.get(i);
-      if (parcel.to.equals(mailbox) && parcel.bytes() < PARCEL_BYTES) {
+  private Parcel parcelFor(Address to) {
+    for (int i = 0; i < Math.min(parcels.size(), MOST_SEARCHED); i++) {
+      Parcel parcel = parcels.get(i);
+      if (parcel.to.mailbox() == to.mailbox() && parcel.to.node().equals(to.node())) {
         return parcel;
       }
     }
-    var parcel = new Parcel(from, mailbox);
-    open.add(parcel);
-    sendings.add(() -> mailbox.receive(parcel));
+    Parcel parcel = further.isEmpty() ? null : further.get(to);
+    if (parcel == null) {
+      parcel = new Parcel(to, new ArrayList<>());
+      if (parcels.size() >= MOST_SEARCHED) {
+        further.put(to, parcel);
+      }
+      parcels.add(parcel);
+    }
     return parcel;
   }
 
-  private void endPass() {
-    scheduled = false;
-    sendAll();
-  }
-
-  private void sendAll() {
-    open.clear();
+  private void sendGathered() {
+    // A receiver on this thread may make the loop send again.
+    Parcel[] leaving = parcels.toArray(new Parcel[0]);
+    parcels.clear();
+    further.clear();
     gathered = 0;
-    for (Runnable sending = sendings.poll(); sending != null; sending = sendings.poll()) {
-      sending.run();
+    for (Parcel parcel : leaving) {
+      outbox.sendAll(parcel.to, parcel.messages);
     }
   }
 }

@@ -6,10 +6,9 @@ import io.tenure.flow.Limiter;
 import io.tenure.loop.Drain;
 import io.tenure.loop.Loop;
 import io.tenure.wire.Address;
+import io.tenure.wire.FlatMessage;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.Receiver;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -20,33 +19,31 @@ import org.jctools.queues.MpscUnboundedArrayQueue;
 
 /**
  * Takes messages on any thread and hands them to a receiver on its loop, with one wake-up for all
- * that are waiting. When it is full it drops them, and says that the sender's link was lost.
+ * that are waiting. Those that come together are counted and delivered together. When it is full it
+ * drops them, and says that the sender's link was lost.
  */
 public final class Mailbox implements Receiver {
   private static final int CAPACITY = 1 << 17;
   private static final int MESSAGES_PER_TASK = 256;
-  private static final int MESSAGES_PER_BUNCH = 32;
   private static final long RESERVED_BYTES = 1 << 20;
   private static final long RESERVED_URGENT_BYTES = 4 << 20;
 
-  /**
-   * One message, or those of a {@link Parcel}. With none, it is news of a lost link, which has to
-   * keep its place among the messages.
-   */
+  /** Room is judged once for each letter, so this is how far one can overfill the mailbox. */
+  private static final int LETTER_BYTES = 256 << 10;
+
+  /** The limiter adds as much for the first message of a letter. */
+  private static final int FURTHER_MESSAGE_BYTES = 512;
+
+  /** With no message, it is news of a lost link, which has to keep its place among the messages. */
   private record Letter(Address from, List<Message> messages, Limiter countedIn, long bytes) {}
 
   private final Drain drain;
   private final Drain urgentDrain;
   private final Receiver receiver;
-  private final Queue<Letter> letters = new MpscUnboundedArrayQueue<>(1024);
-  private final Queue<Letter> urgent = new MpscChunkedArrayQueue<>(1024, CAPACITY);
+  private final Queue<Letter> letters = new MpscUnboundedArrayQueue<>(256);
+  private final Queue<Letter> urgent = new MpscChunkedArrayQueue<>(256, CAPACITY);
 
-  /** Taken from a queue and not yet delivered. They stay here if the receiver throws. */
-  private final Queue<Letter> bunch = new ArrayDeque<>(MESSAGES_PER_BUNCH);
-
-  private int deliveredOfFirst;
-
-  /** The limiter counts a parcel as one, and this counts the rest of its messages. */
+  /** The limiter counts a letter as one, and this counts the rest of its messages. */
   private final AtomicInteger furtherMessages = new AtomicInteger();
 
   private final Set<String> droppedFrom = ConcurrentHashMap.newKeySet();
@@ -73,25 +70,51 @@ public final class Mailbox implements Receiver {
 
   @Override
   public void receive(Address from, Message message) {
-    if (!Traffic.isUrgent(message)) {
-      offer(from, List.of(message), DecodedSize.of(message));
-    } else if (offerUrgent(from, message)) {
-      urgentDrain.schedule();
-      return;
-    } else {
-      droppedFrom.add(from.node());
-    }
-    drain.schedule();
+    receiveAll(from, List.of(message));
   }
 
-  void receive(Parcel parcel) {
-    offer(parcel.from, parcel.messages, parcel.bytes());
-    drain.schedule();
+  @Override
+  public void receiveAll(Address from, List<Message> messages) {
+    int first = 0;
+    long bytes = 0;
+    for (int i = 0; i < messages.size(); i++) {
+      Message message = messages.get(i);
+      if (!(message instanceof FlatMessage) && Traffic.isUrgent(message)) {
+        offerPart(from, messages, first, i, bytes);
+        offerUrgent(from, message);
+      } else {
+        bytes += DecodedSize.of(message) + (i > first ? FURTHER_MESSAGE_BYTES : 0);
+        if (bytes < LETTER_BYTES) {
+          continue;
+        }
+        offerPart(from, messages, first, i + 1, bytes);
+      }
+      first = i + 1;
+      bytes = 0;
+    }
+    offerPart(from, messages, first, messages.size(), bytes);
+  }
+
+  @Override
+  public void linkLost(String node) {
+    offer(new Address(node, 0), List.of(), 0);
   }
 
   /** How many ordinary messages are waiting. */
   public int length() {
     return limiter.calls() + furtherMessages.get();
+  }
+
+  /** Whether a sender in this process should hold back large messages. */
+  boolean isBackedUp() {
+    return !limiter.hasRoomFor(Limiter.SMALL_BYTES + 1);
+  }
+
+  /** A part is copied, or it would hold on to messages that are no longer counted. */
+  private void offerPart(Address from, List<Message> all, int first, int end, long bytes) {
+    if (end > first) {
+      offer(from, end - first == all.size() ? all : List.copyOf(all.subList(first, end)), bytes);
+    }
   }
 
   private void offer(Address from, List<Message> messages, long bytes) {
@@ -105,9 +128,19 @@ public final class Mailbox implements Receiver {
       limiter.acquire(bytes);
       letters.add(new Letter(from, messages, limiter, bytes));
     }
+    drain.schedule();
   }
 
-  private boolean offerUrgent(Address from, Message message) {
+  private void offerUrgent(Address from, Message message) {
+    if (isUrgentQueued(from, message)) {
+      urgentDrain.schedule();
+    } else {
+      droppedFrom.add(from.node());
+      drain.schedule();
+    }
+  }
+
+  private boolean isUrgentQueued(Address from, Message message) {
     if (message instanceof RaftMessage) {
       return urgent.offer(new Letter(from, List.of(message), null, 0));
     }
@@ -124,17 +157,6 @@ public final class Mailbox implements Receiver {
     return isQueued;
   }
 
-  /** Whether a sender in this process should hold back large messages. */
-  boolean isBackedUp() {
-    return !limiter.hasRoomFor(Limiter.SMALL_BYTES + 1);
-  }
-
-  @Override
-  public void linkLost(String node) {
-    offer(new Address(node, 0), List.of(), 0);
-    drain.schedule();
-  }
-
   private boolean deliverSome() {
     deliverSome(urgent);
     deliverSome(letters);
@@ -149,55 +171,39 @@ public final class Mailbox implements Receiver {
 
   /** Returns whether more are waiting. */
   private boolean deliverSome(Queue<Letter> queue) {
-    deliverBunch();
-    for (int taken = 0; taken < MESSAGES_PER_TASK && !queue.isEmpty(); ) {
-      List<Message> coming = takeBunch(queue);
-      taken += Math.max(coming.size(), bunch.size());
-      if (coming.size() > 1) {
-        receiver.expect(coming);
+    for (int taken = 0; taken < MESSAGES_PER_TASK; ) {
+      Letter letter = queue.poll();
+      if (letter == null) {
+        return false;
       }
-      deliverBunch();
+      taken += Math.max(1, letter.messages().size());
+      deliver(letter);
     }
     return !queue.isEmpty();
   }
 
-  /** Fills the empty bunch from a queue that is not empty, and returns its messages. */
-  private List<Message> takeBunch(Queue<Letter> queue) {
-    bunch.add(queue.remove());
-    List<Message> coming = bunch.element().messages();
-    while (Math.max(coming.size(), bunch.size()) < MESSAGES_PER_BUNCH && !queue.isEmpty()) {
-      if (bunch.size() == 1) {
-        coming = new ArrayList<>(coming);
-      }
-      Letter letter = queue.remove();
-      bunch.add(letter);
-      coming.addAll(letter.messages());
-    }
-    return coming;
-  }
-
-  private void deliverBunch() {
-    while (!bunch.isEmpty()) {
-      Letter letter = bunch.element();
-      int index = deliveredOfFirst++;
-      if (deliveredOfFirst >= letter.messages().size()) {
-        deliveredOfFirst = 0;
-        release(bunch.remove());
-      }
-      if (letter.messages().isEmpty()) {
-        receiver.linkLost(letter.from().node());
-      } else {
-        receiver.receive(letter.from(), letter.messages().get(index));
-      }
-    }
-  }
-
-  private void release(Letter letter) {
+  private void deliver(Letter letter) {
+    int count = letter.messages().size();
     if (letter.countedIn() != null) {
       letter.countedIn().release(letter.bytes());
     }
-    if (letter.messages().size() > 1) {
-      furtherMessages.addAndGet(1 - letter.messages().size());
+    if (count == 0) {
+      receiver.linkLost(letter.from().node());
+    } else if (count == 1) {
+      receiver.receive(letter.from(), letter.messages().getFirst());
+    } else {
+      furtherMessages.addAndGet(1 - count);
+      deliverAll(letter);
+    }
+  }
+
+  private void deliverAll(Letter letter) {
+    try {
+      receiver.receiveAll(letter.from(), letter.messages());
+    } catch (RuntimeException | Error bug) {
+      // Nobody knows how far it got.
+      droppedFrom.add(letter.from().node());
+      throw bug;
     }
   }
 }

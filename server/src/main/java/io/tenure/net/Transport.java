@@ -161,7 +161,7 @@ public final class Transport {
 
   /** An outbox that only this loop's tasks may use. */
   public Outbox outboxOfLoop(Address from, Loop sender) {
-    return new GatheringOutbox(sender, from, outbox(from), receivers::get);
+    return new GatheringOutbox(sender, outbox(from));
   }
 
   public Outbox outbox(Address from) {
@@ -176,6 +176,16 @@ public final class Transport {
               .send(new Frame(to.mailbox(), from.mailbox(), message));
         } else if (receivers.containsKey(to.mailbox())) {
           receivers.get(to.mailbox()).receive(from, message);
+        }
+      }
+
+      @Override
+      public void sendAll(Address to, List<Message> messages) {
+        Receiver local = to.node().equals(self.getId()) ? receivers.get(to.mailbox()) : null;
+        if (local == null) {
+          Outbox.super.sendAll(to, messages);
+        } else if (!isSilent) {
+          local.receiveAll(from, messages);
         }
       }
 

@@ -13,9 +13,15 @@ public interface Receiver {
    */
   default void expect(List<Message> coming) {}
 
-  /** The one receiver to which this one would pass the message, or else this one itself. */
-  default Receiver receiverOf(Message message) {
-    return this;
+  /**
+   * The same as receiving each in turn, which a receiver may do stage by stage. It may keep the
+   * list, which nobody changes.
+   */
+  default void receiveAll(Address from, List<Message> messages) {
+    expect(messages);
+    for (int i = 0; i < messages.size(); i++) {
+      receive(from, messages.get(i));
+    }
   }
 
   /** Messages to or from this node may have been lost. It may or may not be reachable now. */
