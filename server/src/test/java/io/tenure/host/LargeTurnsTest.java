@@ -8,6 +8,7 @@ import io.tenure.api.DurableObject;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.loop.ManualLoop;
 import io.tenure.runtime.Application;
+import io.tenure.runtime.Turns;
 import io.tenure.wire.Call;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ class LargeTurnsTest {
   private final StubbedHost host =
       new StubbedHost(
           loop,
-          (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get())),
+          Turns.unwatchedOn(loop),
           IdleRelease.after(Duration.ofHours(1)),
           64 << 20,
           reply -> answers.add(reply.getValue().toStringUtf8()));

@@ -4,15 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.channel.EventLoopGroup;
 import io.tenure.loop.Stopwatch.Worker;
 import io.tenure.loop.ThreadLoop;
+import io.tenure.net.Sockets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -33,19 +33,18 @@ class StallRecorderTest {
         var bystander = new ThreadLoop("idle-loop")) {
       String record = stallUntilDumped(loop, "timed-loop");
 
-      assertThat(record).contains("StallRecorderTest.standStill", "idle-loop", "ThreadLoop.sleep");
+      assertThat(record).contains("StallRecorderTest.standStill", "idle-loop", "Carrier.park");
       assertThat(meters.get("tenure.stalls").timers()).isNotEmpty();
     }
   }
 
   @Test
-  void probedLoopStandsStill_theRecordNamesItsThread() throws Exception {
-    try (ExecutorService loop =
-            Executors.newSingleThreadExecutor(Thread.ofPlatform().name("probed-loop").factory());
-        var recorder = StallRecorder.start(folder.resolve("stalls.log"), meters)) {
-      recorder.watch(loop);
-
-      assertThat(stallUntilDumped(loop, "probed-loop")).contains("StallRecorderTest.standStill");
+  void loopWithSocketsStandsStill_theRecordNamesItsThread() throws Exception {
+    EventLoopGroup loop = Sockets.newLoops("socket-loop", 1);
+    try (var recorder = StallRecorder.start(folder.resolve("stalls.log"), meters)) {
+      assertThat(stallUntilDumped(loop, "socket-loop")).contains("StallRecorderTest.standStill");
+    } finally {
+      loop.shutdownGracefully();
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.host.StubbedHost;
 import io.tenure.loop.ManualLoop;
+import io.tenure.runtime.Turns;
 import io.tenure.wire.Call;
 import io.tenure.wire.Contested;
 import io.tenure.wire.Status;
@@ -22,7 +23,7 @@ class SlowLoadTest {
   private final StubbedHost host =
       new StubbedHost(
           loop,
-          (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get())),
+          Turns.unwatchedOn(loop),
           IdleRelease.after(Duration.ofHours(1)),
           1 << 30,
           reply -> replies.add(reply.getStatus()));
