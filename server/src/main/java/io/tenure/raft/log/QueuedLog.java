@@ -133,7 +133,9 @@ final class QueuedLog implements EntryLog {
     node.ask(this, isLong ? 0 : withinNanos);
   }
 
-  /** For the node log's thread, and at most once for a write: sets all that is queued on its way. */
+  /**
+   * For the node log's thread, and at most once for a write: sets all that is queued on its way.
+   */
   void join(NodeWrite write) {
     List<Runnable> dueChanges;
     List<Runnable> dueActions;

@@ -92,7 +92,8 @@ public final class Redo {
    */
   public void apply(long committedIndex) throws IOException {
     var byFile =
-        records.values().stream().collect(groupingBy(NodeRecord::fileIndex, TreeMap::new, toList()));
+        records.values().stream()
+            .collect(groupingBy(NodeRecord::fileIndex, TreeMap::new, toList()));
     for (var file : byFile.entrySet()) {
       boolean isNew = file.getKey() != newestIndex;
       if (isNew && !mayBeginFileAt(file.getKey(), committedIndex)) {

@@ -14,8 +14,7 @@ import org.junit.jupiter.api.Test;
 class GroupCommitTest {
   private final List<Runnable> begun = new ArrayList<>();
   private final List<String> heard = new CopyOnWriteArrayList<>();
-  private final GroupCommit syncs =
-      new GroupCommit(begun::add, Duration.ZERO);
+  private final GroupCommit syncs = new GroupCommit(begun::add, Duration.ZERO);
 
   @Test
   void laterSyncEndsFirst_itsAcknowledgementWaitsForTheEarlierOneToo() {

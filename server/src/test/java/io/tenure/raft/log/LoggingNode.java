@@ -91,7 +91,8 @@ final class LoggingNode implements AutoCloseable {
     var tuning =
         new NodeLog.Tuning(
             slowSync, path -> isDirect && BlockWriter.canBeDirect(path), nowNanos::get);
-    node = new NodeLog(root.toString(), root, it -> afterPass.execute(it), this::inBackground, tuning);
+    node =
+        new NodeLog(root.toString(), root, it -> afterPass.execute(it), this::inBackground, tuning);
   }
 
   private void inBackground(Runnable task) {

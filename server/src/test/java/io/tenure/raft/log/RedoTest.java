@@ -178,7 +178,8 @@ class RedoTest {
     ByteBuffer record = ByteBuffer.allocate(100);
     new NodeRecord.Encoder().put(record, Long.MIN_VALUE, 1, 0, forged);
     for (int shift = 0; shift < Long.BYTES; shift++) {
-      two.append(1, ByteString.copyFrom(new byte[shift]).concat(ByteString.copyFrom(record.array())));
+      two.append(
+          1, ByteString.copyFrom(new byte[shift]).concat(ByteString.copyFrom(record.array())));
     }
     two.write(1);
 

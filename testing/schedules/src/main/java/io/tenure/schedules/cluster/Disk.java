@@ -102,7 +102,8 @@ public final class Disk {
   }
 
   private static long replicatedBytes(File file) {
-    File[] children = file.listFiles(child -> !List.of("table", "node-log").contains(child.getName()));
+    File[] children =
+        file.listFiles(child -> !List.of("table", "node-log").contains(child.getName()));
     return children == null
         ? file.length()
         : Stream.of(children).mapToLong(Disk::replicatedBytes).sum();
