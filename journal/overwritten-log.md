@@ -4,7 +4,7 @@
 
 Writing and syncing the log took 12.2 µs of a request, and [the budget](new-data-path.md) is 6. Each sync of an appended file also had to save its size, and each entry was encoded again for the disk.
 
-**This step has not been released, and misses its budget.** The last two sections say what has been run, and what is left.
+**This design missed its budget, and was never released.** It is in `85ed599f0`, and [the node's log](node-log.md) has replaced it.
 
 ## The design
 
@@ -38,8 +38,8 @@ The µs are for a request over three such nodes. **Each figure is one run of 4 s
 Overwriting saved a quarter to two fifths. We did not measure direct writes, reuse and the saved encoding apart.
 
 We had expected a shared log to gain about 1 µs, as in the prototype. It halved the cost, and at 27 groups cut it to a third, since lazy entries ride with urgent ones.
-What is built is still a log for each replica. Salvage, setting a log aside, the copy before a vouch and deleting a replica all work on one group's files, and one bad sector harms one group. But only the shared log comes near the budget.
-A middle way is untried: a node's short journal takes the urgent syncs, and each replica's own files are written lazily from the same entries.
+What was built is still a log for each replica. Salvage, setting a log aside, the copy before a vouch and deleting a replica all work on one group's files, and one bad sector harms one group. But only the shared log comes near the budget.
+A middle way was still untried: a node's short journal takes the urgent syncs, and each replica's own files are written lazily from the same entries.
 
 ## Cutting the power
 
@@ -54,19 +54,9 @@ Tests that damage a log now count only the bytes of its records, with the same d
 
 So a single cut can miss a bug whose window is open only part of the time. That is our reading of the history, and we did not prove it.
 
-## What has been run
+## What a second reading found
 
-- The 620 tests of `raft`, `ClusterMarkTest` and the corpus, before JRaft's jar was dropped and the Raft core's last changes were merged. Afterwards only `QueuedLogTest`, `ClusterMarkTest`, the corpus and `ShimTest`.
-- `SchedulesTest`, and torture's seed 1 with `power-loss`, `torn-tail` and `crash-loop`. An earlier run of those three was stopped after 300 s on an overloaded machine, without a verdict.
-- `StoredDataTest` was stopped at a time limit of ours after about four minutes, without a verdict. **So it is not yet shown that the old releases' data opens on this log.**
-- The old form's bytes were compared with JRaft's own encoder, before that went.
+The whole suite passed on it, with the old releases' data, but for the planted bug that [the next page](node-log.md#cutting-the-power) explains. Reading found two faults:
 
-## What is left
-
-- Run `StoredDataTest` first. Then the whole suite with Error Prone, `PlantedBugsTest`, torture's other disk faults, `checks/full-disks`, `checks/outside` and the scripts of `checks/defects`. Nothing has run on macOS, and the new fuzzer has only replayed its corpus.
-- Measure `peak`, repeat `LogCost` on a quiet machine, and decide on the shared log.
-- No run is known to have cut the power in a *reused* file. Only unit tests cover one.
-- `checks/outside/further/machine.c` counts a write with `O_DSYNC` as a sync, but does not undo overwrites, so its loss of power is now milder for the log. Its damage may also land in padding. That edit, and those to `faulty-disk.c` and `bench/slow-fsync`, have not been compiled.
-- Three scripts in `checks/defects` find entries by the old layout, and must be replaced: `recovery/bad-entry-before-a-new-term-hides-the-rest.js`, `recovery/salvage-passes-over-sound-entries.js` and `storage/salvage-deletes-the-last-sound-copy.js`. The last two would flip a bit of padding, and pass without testing anything. Check `unreadable-sector-is-never-repaired.js` and `logBytes` in `lib/voters.js` too.
-- `ShardLogs`, which makes the old releases' data, reads only the old form. It will need the new one for this release's data.
-- A failed sync's cutting back of the file has lost its test, and `RecordPlaces` is in the server only for the fault tests.
+- Each overlapping sync reset the one clock by which a log counted as stuck, so a hung disk was noticed late. Each sync now has its own.
+- The gate forgets its floor as soon as the log reaches it in memory, so the check that the floor was synced always held. A set-aside log, and the mark of an emptied disk, could go a moment before the entries that replaced them were safe.
