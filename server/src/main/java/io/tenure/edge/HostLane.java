@@ -7,6 +7,7 @@ import io.tenure.cluster.Context;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.routing.Hints;
 import io.tenure.edge.routing.RoutedCall;
+import io.tenure.edge.routing.Router;
 import io.tenure.telemetry.Tracing;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
@@ -39,37 +40,61 @@ public final class HostLane implements CallRouter, Receiver {
   @Override
   public void route(Call call, BooleanSupplier maySend, Consumer<Reply> then) {
     lane = lane != null ? lane : new Lane(context, hints, budgets);
-    long startedNanos = context.nanoTime();
-    var invocation =
-        new Invocation(
-            call.body(),
-            false,
-            "",
-            call.getQuorum(),
-            CallerInfo.getDefaultInstance(),
-            Tracing.UNTRACED,
-            List.of(),
-            "");
-    RoutedCall.Arrival arrival =
-        (result, reply, _) ->
-            context.loop().execute(() -> then.accept(reply != null ? reply : unanswered(result)));
-    var routed = new RoutedCall(lane.router(), invocation, null, arrival);
-    if (call.getOrigin().hasCallNumber()) {
-      routed.waitForSlowHost();
+    new ObjectCall(lane.router(), call, maySend, then).start();
+  }
+
+  private static final class ObjectCall extends RoutedCall {
+    private final Call call;
+    private final BooleanSupplier maySend;
+    private final Consumer<Reply> then;
+    private final long askedNanos;
+
+    ObjectCall(Router router, Call call, BooleanSupplier maySend, Consumer<Reply> then) {
+      super(
+          router,
+          new Invocation(
+              call.body(),
+              false,
+              "",
+              call.getQuorum(),
+              CallerInfo.getDefaultInstance(),
+              Tracing.UNTRACED,
+              List.of(),
+              ""));
+      this.call = call;
+      this.maySend = maySend;
+      this.then = then;
+      this.askedNanos = router.context.nanoTime();
     }
-    routed.startChecked(
-        attempt -> {
-          long spentMillis = NANOSECONDS.toMillis(context.nanoTime() - startedNanos);
-          int leftMillis = (int) (call.getTimeLeftMillis() - spentMillis);
-          // The key is the host's own choice, even if it is empty: a message needs none.
-          attempt.setOrigin(call.getOrigin()).setBody(call.body()).setEdgeKey(false);
-          attempt.setRivalKey(call.getRivalKey()).setMarkerKey(call.getMarkerKey());
-          attempt.setTimeLeftMillis(Math.min(leftMillis, attempt.getTimeLeftMillis()));
-          if (call.hasTrace()) {
-            attempt.setTrace(call.getTrace());
-          }
-          return leftMillis > 0 && maySend.getAsBoolean();
-        });
+
+    @Override
+    protected boolean prepare(Call.Builder attempt) {
+      long spentMillis = NANOSECONDS.toMillis(router.context.nanoTime() - askedNanos);
+      int leftMillis = (int) (call.getTimeLeftMillis() - spentMillis);
+      // The key is the host's own choice, even if it is empty: a message needs none.
+      attempt.setOrigin(call.getOrigin()).setBody(call.body()).setEdgeKey(false);
+      attempt.setRivalKey(call.getRivalKey()).setMarkerKey(call.getMarkerKey());
+      attempt.setTimeLeftMillis(Math.min(leftMillis, attempt.getTimeLeftMillis()));
+      if (call.hasTrace()) {
+        attempt.setTrace(call.getTrace());
+      }
+      return leftMillis > 0 && maySend.getAsBoolean();
+    }
+
+    @Override
+    protected boolean areAttemptsAlike() {
+      return false;
+    }
+
+    @Override
+    protected boolean waitsForSlowHost() {
+      return call.getOrigin().hasCallNumber();
+    }
+
+    @Override
+    protected void arrived(Result result, Reply reply) {
+      router.context.loop().execute(() -> then.accept(reply != null ? reply : unanswered(result)));
+    }
   }
 
   private static Reply unanswered(Result result) {

@@ -14,14 +14,13 @@ import io.tenure.edge.rooms.Room;
 import io.tenure.edge.rooms.RoomMember;
 import io.tenure.edge.rooms.UnusedNameWatch;
 import io.tenure.edge.routing.CallSpans;
+import io.tenure.edge.routing.ClientCall;
 import io.tenure.edge.routing.Hint;
 import io.tenure.edge.routing.Hints;
 import io.tenure.edge.routing.Hosts;
 import io.tenure.edge.routing.OpenCalls;
 import io.tenure.edge.routing.Rosters;
-import io.tenure.edge.routing.RoutedCall;
 import io.tenure.edge.routing.Router;
-import io.tenure.edge.routing.SharedReads;
 import io.tenure.loop.Ticker;
 import io.tenure.telemetry.Tracing;
 import io.tenure.wire.Address;
@@ -31,11 +30,11 @@ import io.tenure.wire.Generations;
 import io.tenure.wire.Invitation;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Receiver;
+import io.tenure.wire.Reply;
 import io.tenure.wire.Roster;
 import io.tenure.wire.Suspended;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -61,7 +60,6 @@ public final class Lane implements Receiver {
   private final FanOutQueue fanOut;
   private final IsolationDetector isolation;
   private final UnusedNameWatch unusedNames;
-  private final SharedReads<Consumer<Result>> gets;
   private final Map<String, Room> rooms = new HashMap<>();
 
   public Lane(Context context, Hints hints, Budgets budgets) {
@@ -71,7 +69,10 @@ public final class Lane implements Receiver {
     hosts = new Hosts(context, rosters);
     calls =
         new OpenCalls(
-            context, object -> ifOwnerSeemsAlive(hints.of(object)), groupClient.leaders(), budgets);
+            context,
+            object -> ifOwnerSeemsAlive(hints.of(hints.keyOf(object))),
+            groupClient.leaders(),
+            budgets);
     homes = new Homes(context, groupClient, "edge");
     this.follower = new HomeFollower(context, groupClient, homes);
     router = new Router(context, calls, hints, homes, hosts, rosters, budgets);
@@ -79,61 +80,42 @@ public final class Lane implements Receiver {
     fanOut = new FanOutQueue(context.loop());
     unusedNames = new UnusedNameWatch(context, homes);
     isolation = new IsolationDetector(context, groupClient);
-    gets =
-        new SharedReads<>(context, context.meters().counter("tenure.edge.shared.gets"), this::get);
     ticker = new Ticker(context.loop(), TICK, this::tick);
   }
 
   /** Answers exactly once, after any wait for admission and the time that a failover may take. */
-  public void call(Client client, Invocation invocation, Consumer<Result> answer) {
-    ticker.noteWork();
-    admit(client, invocation, CallSpans.endingAfter(invocation, answer));
-  }
-
-  /** The same, for an answer that carries this tag. */
   public void call(Client client, Invocation invocation, Answerable to, long tag) {
-    call(client, invocation, result -> to.answer(tag, result));
+    ticker.noteWork();
+    admit(client, invocation, CallSpans.endingAfter(invocation, to), tag);
   }
 
-  private void admit(Client client, Invocation invocation, Consumer<Result> then) {
-    Consumer<Result> admitted = calls.letIn(client, invocation.object(), then);
-    if (admitted == null) {
-      calls.admission.addWaiting(
-          calls.admission.beginWait(client, invocation.object(), invocation.method(), () -> {}),
-          WaitingCall.of(
-              invocation.arguments().size(), () -> admit(client, invocation, then), then));
-    } else if (invocation.fromQuery() && invocation.key().isEmpty()) {
-      gets.add(invocation, admitted);
-    } else {
-      send(invocation, admitted);
+  public void call(Client client, Invocation invocation, Consumer<Result> answer) {
+    call(client, invocation, Answerable.of(answer), 0);
+  }
+
+  private void admit(Client client, Invocation invocation, Answerable to, long tag) {
+    Answerable admitted = calls.letIn(client, invocation, to);
+    if (admitted != null) {
+      new ClientCall(router, invocation, admitted, tag).startOrShare();
+      return;
     }
+    Runnable proceed =
+        () -> {
+          if (to.isGone()) {
+            to.answer(tag, Result.SHED);
+          } else {
+            admit(client, invocation, to, tag);
+          }
+        };
+    calls.admission.addWaiting(
+        calls.admission.beginWait(client, invocation.object(), invocation.method(), () -> {}),
+        WaitingCall.of(invocation.arguments().size(), proceed, result -> to.answer(tag, result)));
   }
 
   private Hint ifOwnerSeemsAlive(Hint hint) {
     boolean isAlive =
         hint != null && hint.namesHost() && !rosters.hasEnded(hint) && !hosts.isDown(hint.host());
     return isAlive ? hint : null;
-  }
-
-  private void get(Invocation read, List<Consumer<Result>> readers, Runnable ended) {
-    RoutedCall.Arrival arrival =
-        (result, reply, _) -> {
-          ended.run();
-          readers.getFirst().accept(result);
-          for (int i = 1; i < readers.size(); i++) {
-            Consumer<Result> other = readers.get(i);
-            if (reply != null && reply.getHasRandomId()) {
-              send(read, other);
-            } else {
-              other.accept(result);
-            }
-          }
-        };
-    new RoutedCall(router, read, null, arrival).start();
-  }
-
-  private void send(Invocation invocation, Consumer<Result> then) {
-    new RoutedCall(router, invocation, null, (result, _, _) -> then.accept(result)).start();
   }
 
   /** For an edge that is about to end: every call gets a retryable error instead of no answer. */
@@ -246,6 +228,7 @@ public final class Lane implements Receiver {
   public void receive(Address from, Message message) {
     isolation.heardFrom(from.node());
     switch (message) {
+      case Reply reply -> hosts.receive(from.node(), reply);
       case Answer answer -> groupClient.answered(answer);
       case Leader leader -> {
         groupClient.heardOf(leader);
@@ -269,7 +252,6 @@ public final class Lane implements Receiver {
   }
 
   private void rosterChanged() {
-
     hosts.rosterChanged();
     router.unpark();
   }

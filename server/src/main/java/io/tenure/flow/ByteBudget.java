@@ -33,6 +33,11 @@ public final class ByteBudget {
   }
 
   public Limiter newLimiter(int maxCalls) {
-    return new Limiter(this, maxCalls);
+    return new Limiter(this, maxCalls, /* hasOneWriter= */ false);
+  }
+
+  /** Only the tasks of one loop may acquire and release it. Any thread may read it. */
+  public Limiter newLoopLimiter(int maxCalls) {
+    return new Limiter(this, maxCalls, /* hasOneWriter= */ true);
   }
 }

@@ -47,7 +47,11 @@ public final class Limiter {
   private final AtomicInteger calls = new AtomicInteger();
   private final AtomicLong bytes = new AtomicLong();
 
-  Limiter(ByteBudget budget, int maxCalls) {
+  /** Only one loop changes it, and so needs no atomic instruction, which would stall its core. */
+  private final boolean hasOneWriter;
+
+  Limiter(ByteBudget budget, int maxCalls, boolean hasOneWriter) {
+    this.hasOneWriter = hasOneWriter;
     this.budget = budget;
     this.maxCalls = maxCalls;
   }
@@ -93,7 +97,7 @@ public final class Limiter {
 
   /** Counts a call of this size, whether or not there is room for it. */
   public void acquire(long itemBytes) {
-    calls.incrementAndGet();
+    addCalls(1);
     addBytes(itemBytes + CALL_OVERHEAD_BYTES);
   }
 
@@ -104,13 +108,27 @@ public final class Limiter {
   }
 
   public void release(long itemBytes) {
-    calls.decrementAndGet();
+    addCalls(-1);
     addBytes(-itemBytes - CALL_OVERHEAD_BYTES);
+  }
+
+  private void addCalls(int change) {
+    if (hasOneWriter) {
+      calls.setOpaque(calls.getPlain() + change);
+    } else {
+      calls.addAndGet(change);
+    }
   }
 
   /** Counts bytes that belong to no call, or with a negative number gives them back. */
   public void addBytes(long changeBytes) {
-    long afterBytes = bytes.addAndGet(changeBytes);
+    long afterBytes;
+    if (hasOneWriter) {
+      afterBytes = bytes.getPlain() + changeBytes;
+      bytes.setOpaque(afterBytes);
+    } else {
+      afterBytes = bytes.addAndGet(changeBytes);
+    }
     long stepBytes = (afterBytes & STEP_MASK) - ((afterBytes - changeBytes) & STEP_MASK);
     if (stepBytes != 0) {
       budget.heldBytes.addAndGet(stepBytes);

@@ -14,6 +14,7 @@ import io.tenure.edge.yjs.YjsProtocol;
 import io.tenure.net.NettyLoop;
 import io.tenure.wire.Address;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -23,8 +24,8 @@ import java.util.function.BooleanSupplier;
 
 /** The edge role: one {@link Lane} on each loop of the HTTP port. */
 final class EdgeRole {
-  /** About a tenth of the heap. */
-  private static final long HINTS = Math.min(2_000_000, Runtime.getRuntime().maxMemory() / 2500);
+  /** About a tenth of the heap, once the edge has seen so many names. */
+  private static final long HINTS = Math.min(6_000_000, Runtime.getRuntime().maxMemory() / 660);
 
   private final Map<Executor, Lane> lanes = new ConcurrentHashMap<>();
   private final ConnectionDrainer drainer;
@@ -33,7 +34,7 @@ final class EdgeRole {
   EdgeRole(SocketLoops sockets, Wiring wiring, InetSocketAddress http, NodeControls node) {
     refusals = wiring.meters.counter(Lane.SHED_METER);
     EventLoopGroup loops = sockets.http;
-    var hints = new Hints(HINTS);
+    var hints = new Hints(HINTS, new SecureRandom().nextLong());
     var budgets = Budgets.ofHeap();
     wiring.memory.count(budgets.fetches()::heldBytes);
     for (int i = 0; i < sockets.httpThreads; i++) {

@@ -29,6 +29,7 @@ import io.tenure.wire.Address;
 import io.tenure.wire.CallRate;
 import io.tenure.wire.ObjectUse;
 import io.tenure.wire.Role;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +47,7 @@ final class HostRole {
   private static final Logger log = LoggerFactory.getLogger(HostRole.class);
 
   /** About a fiftieth of the heap, once objects have called so many others. */
-  private static final long HINTS = Math.min(400_000, Runtime.getRuntime().maxMemory() / 12_500);
+  private static final long HINTS = Math.min(1_200_000, Runtime.getRuntime().maxMemory() / 3300);
 
   private record Running(Host host, HostLoop loop, Mailbox mailbox) {}
 
@@ -73,7 +74,7 @@ final class HostRole {
     long loopBytes = own.objectBytes(options.roles.size() == 1) / threads;
     Address address = Address.host(options.id);
     var buffers = HostBudgets.of(Runtime.getRuntime().maxMemory(), wiring.memory);
-    var hints = new Hints(HINTS);
+    var hints = new Hints(HINTS, new SecureRandom().nextLong());
     var laneBudgets = Budgets.ofHeap();
     var results = new ResultRouter(threads);
     var rollCall = new RollCall(threads);

@@ -12,7 +12,7 @@ import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.rooms.RoomMember;
 import io.tenure.edge.routing.Hint;
 import io.tenure.edge.routing.Hints;
-import io.tenure.edge.routing.RoutedCall;
+import io.tenure.edge.routing.ClientCall;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
@@ -52,7 +52,7 @@ class LaneTest {
 
   @Test
   void whenASubscriptionsEndOvertakesItsStart_theRoomSubscribesAgain() {
-    hints.learn(OBJECT, new Hint(SHARD, "one", 1, 1));
+    hints.learn(hints.keyOf(OBJECT), new Hint(SHARD, "one", 1, 1));
     lane.join(OBJECT, "", OptionalLong.empty(), new Silent());
     loop.runFor(1);
     long first = calls().getFirst().getId();
@@ -78,10 +78,10 @@ class LaneTest {
   @Test
   void afterALongIdleSpell_aCallThatAHostMakesIsWatchedAsCloselyAsAClients() {
     loop.runFor(60_100);
-    hints.learn(OBJECT, new Hint(SHARD, "one", 1, 1));
+    hints.learn(hints.keyOf(OBJECT), new Hint(SHARD, "one", 1, 1));
     var add = new Invocation(OBJECT, "add", ByteString.EMPTY, false, "", "", false);
 
-    new RoutedCall(lane.router(), add, null, (_, _, _) -> {}).start();
+    new ClientCall(lane.router(), add, (_, _) -> {}, 0).start();
     loop.runFor(600);
 
     assertThat(sent).anyMatch(it -> it.getValue() instanceof Ping);
@@ -134,7 +134,7 @@ class LaneTest {
 
   @Test
   void whenACrowdReads_theFirstGoesAtOnceAndTheRestShareTheNextCall() {
-    hints.learn(OBJECT, new Hint(SHARD, "one", 1, 1));
+    hints.learn(hints.keyOf(OBJECT), new Hint(SHARD, "one", 1, 1));
     var read = new Invocation(OBJECT, "history", ByteString.EMPTY, true, "", "", false);
     for (int i = 0; i < 10; i++) {
       lane.call(new Client(), read, results::add);
@@ -205,7 +205,7 @@ class LaneTest {
   @Test
   void thousandsOfRoomsResumeAtOnce_onlySoManyFetchesAreOut() {
     for (int room = 0; room < 3000; room++) {
-      hints.learn("chat/" + room, new Hint(SHARD, "one", 1, 1));
+      hints.learn(hints.keyOf("chat/" + room), new Hint(SHARD, "one", 1, 1));
       lane.join("chat/" + room, "", OptionalLong.of(0), new Silent());
       loop.runFor(0);
       Reply.Builder joined =
@@ -318,7 +318,7 @@ class LaneTest {
   }
 
   private void post(String object, Hint hint) {
-    hints.learn(object, hint);
+    hints.learn(hints.keyOf(object), hint);
     var post = new Invocation(object, "post", ByteString.EMPTY, false, "", "", false);
     lane.call(new Client(), post, results::add);
   }

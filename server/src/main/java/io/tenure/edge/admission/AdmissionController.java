@@ -2,6 +2,7 @@ package io.tenure.edge.admission;
 
 import io.micrometer.core.instrument.Counter;
 import io.tenure.cluster.Context;
+import io.tenure.edge.Answerable;
 import io.tenure.edge.Client;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
@@ -10,6 +11,7 @@ import io.tenure.flow.ConcurrencyLimit;
 import io.tenure.flow.Lag;
 import io.tenure.flow.Limiter;
 import io.tenure.flow.OverloadDetector;
+import io.tenure.wire.CallBody;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.time.Duration;
@@ -19,7 +21,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -113,32 +114,40 @@ public final class AdmissionController {
   }
 
   /**
-   * Returns what is to be given the call's result in place of {@code then}. If there is no room it
+   * Returns what is to be given the call's result in place of {@code to}. If there is no room it
    * returns null, and the caller is to {@link #beginWait wait}.
    */
-  public Consumer<Result> admit(
-      Client client, String object, int callsOpen, Consumer<Result> then) {
+  public Answerable admit(Client client, CallBody call, int callsOpen, Answerable to) {
     if (callsOpen > OverloadDetector.BURST_CALLS && !lane.isOverloaded()) {
       // One pass over the sockets can take in seconds of work before the next tick.
       observeLane(callsOpen);
     }
-    if (queues.isEmpty()) {
-      return then;
-    }
+    return queues.isEmpty() ? to : admitUnderLimits(client, call.object(), to);
+  }
+
+  private Answerable admitUnderLimits(Client client, String object, Answerable to) {
     List<AdmissionQueue> applicable = queuesFor(object);
     AdmissionQueue.Line line = inTurn != null && client.equals(inTurn.client) ? inTurn.line : null;
     full = line != null ? null : firstWithoutRoom(applicable, /* mayOvertake= */ false);
     if (full != null) {
       return null;
     }
-    long admittedNanos = context.nanoTime();
+    long admittedNanos = context.loop().passNanos();
     applicable.forEach(queue -> queue.limit.acquire());
     countPlaces(line, 1);
-    return result -> {
-      countPlaces(line, -1);
-      applicable.forEach(this::release);
-      client.wasBusySince(admittedNanos, context.nanoTime());
-      then.accept(result);
+    return new Answerable() {
+      @Override
+      public void answer(long tag, Result result) {
+        countPlaces(line, -1);
+        applicable.forEach(AdmissionController.this::release);
+        client.wasBusySince(admittedNanos, context.loop().passNanos());
+        to.answer(tag, result);
+      }
+
+      @Override
+      public boolean isGone() {
+        return to.isGone();
+      }
     };
   }
 
@@ -251,11 +260,12 @@ public final class AdmissionController {
   }
 
   /** To be told of every answer that a host gives. */
-  public void answered(String object, long startedNanos, String host, Reply reply) {
+  public void answered(CallBody call, long startedNanos, String host, Reply reply) {
     lane.served();
     if (queues.isEmpty() && reply.getObjectPressure() == 0 && reply.getHostPressure() == 0) {
       return;
     }
+    String object = call.object();
     var loop = new HostLoop(host, reply.getTenancy());
     adjust(object, reply.getObjectPressure(), LEAST_FOR_OBJECT);
     if (reply.getTenancy() != 0) {

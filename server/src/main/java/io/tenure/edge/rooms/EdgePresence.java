@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.edge.View;
-import io.tenure.edge.routing.Hosts;
+import io.tenure.edge.routing.Subscription;
 import io.tenure.loop.Pacer;
 import io.tenure.wire.Address;
 import io.tenure.wire.PresenceReport;
@@ -44,7 +44,7 @@ final class EdgePresence {
   private final Set<String> joined = new LinkedHashSet<>();
 
   private final Set<String> left = new LinkedHashSet<>();
-  private Hosts.Sent subscription;
+  private Subscription subscription;
   private boolean wantsIds;
   private boolean hasReported;
   private boolean hasNews;
@@ -58,7 +58,7 @@ final class EdgePresence {
   }
 
   /** The owner may be a new one, or may have missed reports, so it is told everything. */
-  void subscribed(Hosts.Sent subscription, boolean wantsIds, Collection<RoomMember> seats) {
+  void subscribed(Subscription subscription, boolean wantsIds, Collection<RoomMember> seats) {
     this.subscription = subscription;
     this.wantsIds = wantsIds;
     hasReported = false;

@@ -1,13 +1,17 @@
 package io.tenure.edge.rooms;
 
+import io.tenure.edge.Result;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tenure.cluster.GroupClient;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Subscriber;
 import io.tenure.edge.routing.Hint;
-import io.tenure.edge.routing.Hosts;
 import io.tenure.edge.routing.RoutedCall;
 import io.tenure.edge.routing.Router;
+import io.tenure.edge.routing.Subscription;
+import io.tenure.wire.Call;
 import io.tenure.wire.Events;
 import io.tenure.wire.PresenceView;
 import io.tenure.wire.Reply;
@@ -32,10 +36,14 @@ import java.util.Set;
  * events, and its calls are {@link VacantRoomReads}, until they or the {@link UnusedNameWatch} find
  * the name.
  */
-public final class Room implements Hosts.Listener {
+public final class Room implements Subscription.Listener {
   private static final long RESUBSCRIBE_NANOS = Duration.ofMillis(250).toNanos();
 
   final String object;
+
+  /** The same in UTF-8. */
+  final byte[] name;
+
   final EventFeed feed;
   final EdgePresence edgePresence;
   final SocketCalls calls;
@@ -49,7 +57,7 @@ public final class Room implements Hosts.Listener {
   private final Set<RoomMember> joining = new LinkedHashSet<>();
   private final Membership membership = new Membership(this::seat, this::hurry);
   private final Entrance entrance;
-  private Hosts.Sent subscription;
+  private Subscription subscription;
   private long lastSubscriptionId;
 
   /** How many of the object's closes of sockets this room has seen, without a gap. */
@@ -87,6 +95,7 @@ public final class Room implements Hosts.Listener {
       UnusedNameWatch unusedNames,
       Runnable onClose) {
     this.object = object;
+    this.name = object.getBytes(UTF_8);
     this.router = router;
     this.pace = new RoomPace(router.context.nanoTime());
     this.unusedNames = unusedNames;
@@ -169,35 +178,68 @@ public final class Room implements Hosts.Listener {
     joiners.forEach(joiner -> joiner.subscriber.countReferences(1));
     String home = homeFor(joiners);
     boolean mayCreate = needsOwner || joiners.stream().anyMatch(RoomMember::mayWrite);
-    Subscribe subscribe = subscription != null ? null : nextSubscription();
-    new RoutedCall(
-            router,
-            mayCreate ? Invocation.join(object, home) : Invocation.joinAsReader(object, home),
-            subscribe,
-            (result, reply, shard) -> {
-              joiners.forEach(joiner -> joiner.subscriber.countReferences(-1));
-              if (result.code() == Code.BAD_REQUEST && home.equals(firstWritersHome)) {
-                firstWritersHome = null;
-              }
-              // A region that does not exist is the mistake only of those who asked for it.
-              List<RoomMember> waiting =
-                  joiners.stream()
-                      .filter(seat -> result.code() != Code.BAD_REQUEST || seat.home.equals(home))
-                      .filter(joining::remove)
-                      .toList();
-              if (result.code() == Code.OK && reply.getStatus() == Status.NEEDS_HOME) {
-                foundUnused(waiting);
-              } else if (result.code() == Code.OK) {
-                ownerAnswered(
-                    waiting,
-                    reply,
-                    new Hint(shard, result.owner(), reply.getTenancy(), reply.getEpoch()));
-              } else {
-                waiting.forEach(seat -> seat.subscriber.refused(result));
-                pause();
-              }
-            })
-        .start(this::holderIsCutOff);
+    Invocation join =
+        mayCreate ? Invocation.join(object, home) : Invocation.joinAsReader(object, home);
+    new Join(join, joiners, subscription != null ? null : nextSubscription()).start();
+  }
+
+  private final class Join extends RoutedCall {
+    private final List<RoomMember> joiners;
+
+    /** Null unless the call is to start a subscription where it arrives. */
+    private final Subscribe subscribe;
+
+    Join(Invocation join, List<RoomMember> joiners, Subscribe subscribe) {
+      super(Room.this.router, join);
+      this.joiners = joiners;
+      this.subscribe = subscribe;
+    }
+
+    @Override
+    protected boolean prepare(Call.Builder attempt) {
+      if (subscribe != null) {
+        attempt.setSubscribe(subscribe);
+      }
+      return true;
+    }
+
+    @Override
+    protected boolean areAttemptsAlike() {
+      return subscribe == null;
+    }
+
+    @Override
+    protected void holderIsCutOff(Hint holder) {
+      if (stranding.isProvenBy(holder, router.context.nanoTime())) {
+        strand();
+      }
+    }
+
+    @Override
+    protected void arrived(Result result, Reply reply) {
+      String home = invocation.home();
+      joiners.forEach(joiner -> joiner.subscriber.countReferences(-1));
+      if (result.code() == Code.BAD_REQUEST && home.equals(firstWritersHome)) {
+        firstWritersHome = null;
+      }
+      // A region that does not exist is the mistake only of those who asked for it.
+      List<RoomMember> waiting =
+          joiners.stream()
+              .filter(seat -> result.code() != Code.BAD_REQUEST || seat.home.equals(home))
+              .filter(joining::remove)
+              .toList();
+      if (result.code() == Code.OK && reply.getStatus() == Status.NEEDS_HOME) {
+        foundUnused(waiting);
+      } else if (result.code() == Code.OK) {
+        ownerAnswered(
+            waiting,
+            reply,
+            new Hint(shard(), result.owner(), reply.getTenancy(), reply.getEpoch()));
+      } else {
+        waiting.forEach(seat -> seat.subscriber.refused(result));
+        pause();
+      }
+    }
   }
 
   private Subscribe nextSubscription() {
@@ -207,12 +249,6 @@ public final class Room implements Hosts.Listener {
 
   private boolean mayHaveMembers() {
     return lastSubscriptionId != 0 || wasFoundUnused;
-  }
-
-  private void holderIsCutOff(Hint holder) {
-    if (stranding.isProvenBy(holder, router.context.nanoTime())) {
-      strand();
-    }
   }
 
   /** Tells the sockets that they had better resume at another edge. */
@@ -356,7 +392,7 @@ public final class Room implements Hosts.Listener {
   @Override
   public void lost(boolean blameRoute) {
     if (blameRoute && subscription != null) {
-      router.hints.evict(object, subscription.route());
+      router.hints.evict(router.hints.keyOf(object), subscription.route());
     }
     unsubscribe();
     calls.settleAttempts();

@@ -9,6 +9,7 @@ import io.tenure.edge.Result;
 import io.tenure.edge.Subscriber;
 import io.tenure.edge.admission.WaitingCall;
 import io.tenure.edge.admission.WaitingClient;
+import io.tenure.edge.routing.PendingCall;
 import io.tenure.wire.CallBody;
 import io.tenure.wire.CallerInfo;
 import io.tenure.wire.SocketIds;
@@ -44,8 +45,8 @@ public final class RoomMember {
   /** One of its calls has ended with an unknown outcome, and so may be being saved at any time. */
   boolean hasCallInDoubt;
 
-  /** Its read that is waiting to share a call, or null. */
-  Invocation gatheringRead;
+  /** The call behind which its read is waiting for company, or null. */
+  PendingCall gathersBehind;
 
   /** Its latest call, if that is a read which another socket's call is to answer, or else null. */
   SocketCalls.SocketCall carriedRead;
@@ -54,10 +55,17 @@ public final class RoomMember {
   WaitingClient waiting;
 
   private final Room room;
+
+  // The room's, here so that a call need not fetch the room from memory.
+  private final SocketCalls calls;
+  private final byte[] name;
+
   final long id;
 
   RoomMember(Room room, long id, Subscriber subscriber, String home, OptionalLong after) {
     this.room = room;
+    this.calls = room.calls;
+    this.name = room.name;
     this.id = id;
     this.subscriber = subscriber;
     this.home = home;
@@ -112,8 +120,8 @@ public final class RoomMember {
       String traceparent,
       Answerable to,
       long tag) {
-    Span span = room.calls.tracing().startAtEdge(traceparent, null);
-    CallBody body = asked.object(room.object).toBody();
+    Span span = calls.tracing().startAtEdge(traceparent, null);
+    CallBody body = asked.object(name, 0, name.length).toBody();
     var invocation =
         new Invocation(
             body,
@@ -124,7 +132,7 @@ public final class RoomMember {
             span,
             List.of(),
             bytesArgument == null ? "" : bytesArgument);
-    room.calls.call(this, invocation, result -> to.answer(tag, result));
+    calls.call(this, invocation, to, tag);
   }
 
   public void call(
@@ -146,7 +154,7 @@ public final class RoomMember {
 
   /** While it {@link #isWaiting is waiting}, a call may join the others before it is parsed. */
   public void addWaiting(WaitingCall call) {
-    room.calls.addWaiting(this, "", call);
+    calls.addWaiting(this, "", call);
   }
 
   /** The subscriber has become {@link Subscriber#isReady ready} again. */

@@ -1,26 +1,23 @@
 package io.tenure.edge.rooms;
 
-import com.github.benmanes.caffeine.cache.Interner;
+import io.tenure.edge.Answerable;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
 import io.tenure.edge.admission.WaitingCall;
 import io.tenure.edge.routing.CallSpans;
-import io.tenure.edge.routing.Chain;
-import io.tenure.edge.routing.Hint;
-import io.tenure.edge.routing.Hosts;
 import io.tenure.edge.routing.PendingCall;
 import io.tenure.edge.routing.Router;
-import io.tenure.edge.routing.SharedReads;
+import io.tenure.edge.routing.Subscription;
 import io.tenure.telemetry.Tracing;
-import io.tenure.wire.Order;
+import io.tenure.wire.Call;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -28,9 +25,6 @@ import java.util.stream.Stream;
  * whatever is still on its way, so the unanswered calls are resent, in order and under their keys.
  */
 final class SocketCalls {
-  /** All rooms of a type share one list, which therefore stays in the processor's cache. */
-  private static final Interner<List<String>> METHOD_LISTS = Interner.newWeakInterner();
-
   /** The room gets no events while it waits, and an owner that has let go answers much sooner. */
   private static final long LAST_ANSWERS_NANOS = Duration.ofSeconds(3).toNanos();
 
@@ -39,14 +33,16 @@ final class SocketCalls {
 
   private final Room room;
   private final Router router;
-  private final Chain<SocketCall> unanswered = new Chain<>();
-  private final SharedReads<SocketCall> reads;
+  private final EventFeed feed;
   private final VacantRoomReads vacantReads;
-  private Hosts.Sent subscription;
-  private List<String> readOnlyMethods = List.of();
+  private Subscription subscription;
+  private MethodNames readOnlyMethods = MethodNames.NONE;
+
+  /** The newest unanswered call, or null. Each is linked to its neighbours. */
+  private SocketCall newest;
 
   /** Those that have drawn a random id, of which each reader needs its own. */
-  private List<String> unsharedMethods = List.of();
+  private MethodNames unsharedMethods = MethodNames.NONE;
 
   private long lastOrder;
   private long callCount;
@@ -61,12 +57,8 @@ final class SocketCalls {
   SocketCalls(Room room, Router router) {
     this.room = room;
     this.router = router;
+    this.feed = room.feed;
     this.vacantReads = new VacantRoomReads(room, router);
-    this.reads =
-        new SharedReads<>(
-            router.context,
-            router.sharedSocketReads,
-            (_, readers, ended) -> readers.getFirst().sendFor(readers, ended));
   }
 
   Tracing tracing() {
@@ -74,25 +66,35 @@ final class SocketCalls {
   }
 
   boolean isEmpty() {
-    return unanswered.isEmpty() && waitingMembers == 0;
+    return newest == null && waitingMembers == 0;
   }
 
-  void subscribed(Hosts.Sent subscription, List<String> readOnlyMethods) {
+  void subscribed(Subscription subscription, List<String> readOnlyMethods) {
     this.subscription = subscription;
-    this.readOnlyMethods = METHOD_LISTS.intern(List.copyOf(readOnlyMethods));
+    this.readOnlyMethods = MethodNames.of(readOnlyMethods);
     lastOrder = 0;
     wasShed = false;
     vacantReads.cancelAll();
     giveUpAttempts();
-    unanswered
-        .toList()
-        .forEach(call -> call.seat.lastWriteSent = call.seat.lastWriteThatMayHaveRun);
-    unanswered.toList().forEach(SocketCall::resend);
+    for (SocketCall call : unanswered()) {
+      call.seat.lastWriteSent = call.seat.lastWriteThatMayHaveRun;
+      call.judgeMethod();
+    }
+    unanswered().forEach(SocketCall::resend);
   }
 
   void unsubscribed() {
     subscription = null;
-    reads.clear();
+    unanswered().forEach(router.socketReads::forget);
+  }
+
+  /** A copy, with the oldest first. */
+  private List<SocketCall> unanswered() {
+    List<SocketCall> calls = new ArrayList<>();
+    for (SocketCall call = newest; call != null; call = call.older) {
+      calls.add(call);
+    }
+    return calls.reversed();
   }
 
   /**
@@ -103,12 +105,12 @@ final class SocketCalls {
     if (awaitsAnswers()) {
       return;
     }
-    List<SocketCall> all = unanswered.toList();
+    List<SocketCall> all = unanswered();
     if (all.stream().noneMatch(call -> call.wasTakenForARead && call.mayBeOvertaken())) {
       giveUpAttempts();
       return;
     }
-    Set<SocketCall> out = new HashSet<>(all.stream().filter(call -> call.sent != null).toList());
+    Set<SocketCall> out = new HashSet<>(all.stream().filter(PendingCall::hasAttemptOut).toList());
     awaited = out;
     router
         .context
@@ -128,26 +130,27 @@ final class SocketCalls {
   }
 
   private void giveUpAttempts() {
-    unanswered.toList().forEach(PendingCall::giveUpAttempt);
+    unanswered().forEach(PendingCall::giveUpAttempt);
   }
 
-  void call(RoomMember seat, Invocation invocation, Consumer<Result> answer) {
-    admit(seat, invocation, CallSpans.endingAfter(invocation, answer));
+  void call(RoomMember seat, Invocation invocation, Answerable to, long tag) {
+    admit(seat, invocation, CallSpans.endingAfter(invocation, to), tag);
   }
 
-  private void admit(RoomMember seat, Invocation invocation, Consumer<Result> then) {
-    Consumer<Result> admitted =
-        seat.isWaiting() ? null : router.calls.letIn(seat.client, room.object, then);
+  private void admit(RoomMember seat, Invocation invocation, Answerable to, long tag) {
+    Answerable admitted = seat.isWaiting() ? null : router.calls.letIn(seat.client, invocation, to);
     if (admitted == null) {
       addWaiting(
           seat,
           invocation.method(),
-          WaitingCall.of(invocation.arguments().size(), () -> admit(seat, invocation, then), then));
+          WaitingCall.of(
+              invocation.arguments().size(),
+              () -> admit(seat, invocation, to, tag),
+              result -> to.answer(tag, result)));
       return;
     }
-    var call = new SocketCall(seat, invocation, admitted);
+    var call = new SocketCall(seat, invocation, admitted, tag);
     if (router.calls.admit(call)) {
-      call.amongUnanswered = unanswered.add(call);
       if (subscription != null) {
         call.sendOrShare();
       } else if (room.isVacant() && invocation.caller().getReadOnly()) {
@@ -174,38 +177,66 @@ final class SocketCalls {
     room.proceed();
   }
 
-  final class SocketCall extends PendingCall implements Hosts.Listener {
+  final class SocketCall extends PendingCall {
     private final RoomMember seat;
-    private final Consumer<Result> then;
+    private final Answerable to;
+    private final long tag;
     private final long serial = ++callCount;
-    private Chain.Link<SocketCall> amongUnanswered;
+    private SocketCall older;
+    private SocketCall newer;
 
-    /** The calls that the present attempt answers. */
-    private List<SocketCall> sharers = List.of(this);
+    /** The other calls that the present attempt answers. */
+    private List<PendingCall> sharers = List.of();
 
     /** While this read is carried, its socket's later calls. */
     private List<SocketCall> heldBack = List.of();
 
-    private Runnable onAnswer = () -> {};
+    /** By the latest owner's word, it only reads, and it leaves no record. */
+    private boolean isPlainRead;
 
     /** Some owner took it for a read. Another owner's jar may differ about the method. */
     private boolean wasTakenForARead;
 
     private boolean isAttemptAWrite;
 
-    SocketCall(RoomMember seat, Invocation invocation, Consumer<Result> then) {
-      super(invocation, router.calls);
+    SocketCall(RoomMember seat, Invocation invocation, Answerable to, long tag) {
+      super(SocketCalls.this.router, invocation);
       this.seat = seat;
-      this.then = then;
+      this.to = to;
+      this.tag = tag;
+      judgeMethod();
       seat.openCalls++;
+      older = newest;
+      if (older != null) {
+        older.newer = this;
+      }
+      newest = this;
+    }
+
+    private void judgeMethod() {
+      boolean leavesNoRecord = !invocation.body().hasKey() || invocation.caller().getReadOnly();
+      isPlainRead = leavesNoRecord && readOnlyMethods.hasMethodOf(invocation.body());
+    }
+
+    private void unlink() {
+      if (older != null) {
+        older.newer = newer;
+      }
+      if (newer != null) {
+        newer.older = older;
+      } else if (equals(newest)) {
+        newest = older;
+      }
+      older = null;
+      newer = null;
     }
 
     /** An unkeyed read leaves no record, so running it again might show it a later write. */
     void resend() {
       giveUpAttempt();
       var _ = stopBeingCarried();
-      sharers = List.of(this);
-      wasTakenForARead |= isPlainRead();
+      sharers = List.of();
+      wasTakenForARead |= isPlainRead;
       if (wasTakenForARead && mayBeOvertaken()) {
         fail(Code.UNAVAILABLE, "the owner changed, and a later call may already have been applied");
       } else {
@@ -231,7 +262,8 @@ final class SocketCalls {
     }
 
     private void release(List<SocketCall> later) {
-      for (SocketCall call : later) {
+      for (int i = 0; i < later.size(); i++) {
+        SocketCall call = later.get(i);
         if (subscription != null && !call.isFinished()) {
           call.sendOrShare();
         }
@@ -239,33 +271,32 @@ final class SocketCalls {
     }
 
     void sendOrShare() {
-      if (seat.gatheringRead != null) {
-        // This call must not overtake it.
-        reads.hurry(seat.gatheringRead);
+      if (seat.gathersBehind != null) {
+        // This call must not overtake that read.
+        router.socketReads.release(seat.gathersBehind);
+        seat.gathersBehind = null;
       }
       if (seat.carriedRead != null) {
         seat.carriedRead.holdBack(this);
         return;
       }
-      wasTakenForARead |= isPlainRead();
-      if (isPlainRead() && !unsharedMethods.contains(invocation.method())) {
-        seat.gatheringRead = invocation;
-        reads.add(invocation, this);
+      wasTakenForARead |= isPlainRead;
+      if (isPlainRead && !unsharedMethods.hasMethodOf(invocation.body())) {
+        seat.gathersBehind = router.socketReads.add(this);
       } else {
         send();
       }
     }
 
-    void sendFor(List<SocketCall> readers, Runnable ended) {
-      for (int i = 0; i < readers.size(); i++) {
-        SocketCall reader = readers.get(i);
-        reader.seat.gatheringRead = null;
-        if (i > 0) {
-          reader.seat.carriedRead = reader;
-        }
+    @Override
+    protected void sendFor(List<PendingCall> others) {
+      seat.gathersBehind = null;
+      for (int i = 0; i < others.size(); i++) {
+        var reader = (SocketCall) others.get(i);
+        reader.seat.gathersBehind = null;
+        reader.seat.carriedRead = reader;
       }
-      sharers = readers;
-      onAnswer = ended;
+      sharers = others;
       send();
     }
 
@@ -284,20 +315,15 @@ final class SocketCalls {
     }
 
     private void send() {
-      boolean isRead = isPlainRead();
-      isAttemptAWrite = !isRead;
-      if (!isRead) {
+      Call.Builder attempt = beginAttemptIn(subscription).setSocket(seat.id);
+      isAttemptAWrite = !isPlainRead;
+      if (isAttemptAWrite) {
         seat.lastWriteSent = Math.max(seat.lastWriteSent, serial);
       }
-      Order.Builder order =
-          Order.newBuilder()
-              .setSubscription(subscription.id())
-              .setNumber(++lastOrder)
-              .setMayBeOvertaken(mayBeOvertaken())
-              .setIsAlone(isRead && areSharersAlone());
-      Hint route = subscription.route();
-      sent =
-          router.hosts.send(route, toCall(route.shard()).setOrder(order).setSocket(seat.id), this);
+      boolean isAlone = isPlainRead && areSharersAlone();
+      sendIn(
+          subscription,
+          attempt.setOrder(subscription.id(), ++lastOrder, mayBeOvertaken(), isAlone));
     }
 
     @Override
@@ -311,7 +337,7 @@ final class SocketCalls {
         seat.lastWriteThatMayHaveRun = Math.max(seat.lastWriteThatMayHaveRun, serial);
       }
       isAttemptAWrite = false;
-      sent = null;
+      attemptEnded();
       if (awaitsAnswers()) {
         awaited.remove(this);
       }
@@ -319,31 +345,28 @@ final class SocketCalls {
 
     @Override
     protected boolean mayWrite() {
-      return !isPlainRead();
+      return !isPlainRead;
     }
 
     private boolean areSharersAlone() {
-      for (SocketCall call : sharers) {
-        if (call.seat.openCalls > 1 || call.seat.hasCallInDoubt) {
-          return false;
-        }
+      boolean areAlone = isAlone();
+      for (int i = 0; areAlone && i < sharers.size(); i++) {
+        areAlone = ((SocketCall) sharers.get(i)).isAlone();
       }
-      return true;
+      return areAlone;
+    }
+
+    private boolean isAlone() {
+      return seat.openCalls <= 1 && !seat.hasCallInDoubt;
     }
 
     private boolean mayBeOvertaken() {
       return seat.lastWriteSent > serial;
     }
 
-    private boolean isPlainRead() {
-      boolean leavesNoRecord = invocation.key().isEmpty() || invocation.caller().getReadOnly();
-      return leavesNoRecord && readOnlyMethods.contains(invocation.method());
-    }
-
     @Override
-    public void replied(Reply reply) {
+    protected void replied(String host, Reply reply) {
       Code code = Code.of(reply.getStatus());
-      String host = sent.route().host();
       if ((code == Code.OVERLOADED || reply.getStatus() == Status.EXPIRED)
           && subscription != null) {
         // The host has ended the subscription, so that no later call overtakes this one. The calls
@@ -364,40 +387,45 @@ final class SocketCalls {
         return;
       }
       endAttempt(/* mayHaveRun= */ true);
-      for (SocketCall call : sharers) {
-        if (call.isFinished() || !(call.equals(this) || call.isCarried())) {
-          continue;
-        }
-        if (reply.getHasRandomId() && !call.equals(this)) {
-          unsharedMethods =
-              Stream.concat(unsharedMethods.stream(), Stream.of(invocation.method()))
-                  .distinct()
-                  .toList();
-          call.readAlone();
-        } else {
-          call.finish(code, reply, host);
-        }
+      List<PendingCall> others = sharers;
+      if (!isFinished()) {
+        finish(code, reply, host);
+      }
+      for (int i = 0; i < others.size(); i++) {
+        ((SocketCall) others.get(i)).takeSharedAnswer(code, reply, host);
+      }
+    }
+
+    private void takeSharedAnswer(Code code, Reply reply, String host) {
+      if (isFinished() || !isCarried()) {
+        return;
+      }
+      if (reply.getHasRandomId()) {
+        unsharedMethods = unsharedMethods.with(invocation.method());
+        readAlone();
+      } else {
+        finish(code, reply, host);
       }
     }
 
     @Override
-    public void lost(boolean blameRoute) {
+    protected void lost(boolean blameRoute) {
       giveUpAttempts();
       room.lost(blameRoute);
     }
 
     @Override
-    public void answered(Result result, Reply reply) {
-      unanswered.remove(amongUnanswered);
+    protected void answered(Result result, Reply reply) {
+      unlink();
       seat.openCalls--;
       seat.hasCallInDoubt |= result.code() != Code.OK && result.mayHaveApplied();
       release(stopBeingCarried());
-      onAnswer.run();
+      router.socketReads.release(this);
       if (result.code() == Code.OK) {
         // A result does not overtake the events that came before it.
-        room.feed.hurry(seat);
+        feed.hurry(seat);
       }
-      then.accept(result);
+      to.answer(tag, result);
       // A subscribed room with a seated member has no step to take.
       if (subscription == null || !seat.isSeated) {
         vacantReads.answered(seat, this);

@@ -43,19 +43,18 @@ final class VacantRoomReads {
   void start(RoomMember seat, PendingCall call) {
     Read read = enqueue(seat, call);
     read.attempt =
-        new RoutedCall(
-            router,
-            call.invocation,
-            null,
-            (result, reply, _) -> {
-              if (result.epoch() != 0) {
-                room.needOwner();
-              } else {
-                read.result = result;
-                read.reply = reply;
-                passOnAnswers(seat);
-              }
-            });
+        new RoutedCall(router, call.invocation) {
+          @Override
+          protected void arrived(Result result, Reply reply) {
+            if (result.epoch() != 0) {
+              room.needOwner();
+            } else {
+              read.result = result;
+              read.reply = reply;
+              passOnAnswers(seat);
+            }
+          }
+        };
     read.attempt.startWithinAnotherCall();
   }
 

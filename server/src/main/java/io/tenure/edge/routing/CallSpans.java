@@ -3,29 +3,28 @@ package io.tenure.edge.routing;
 import io.opentelemetry.api.common.Attributes;
 import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.api.trace.StatusCode;
+import io.tenure.edge.Answerable;
 import io.tenure.edge.Invocation;
-import io.tenure.edge.Result;
 import io.tenure.telemetry.Tracing;
 import io.tenure.wire.Call;
-import java.util.function.Consumer;
 
 /** Fills in the edge's span of a traced call. For any other call, these methods do nothing. */
 public final class CallSpans {
   private CallSpans() {}
 
-  /** Returns a consumer that passes the result on, and then ends the span. */
-  public static Consumer<Result> endingAfter(Invocation invocation, Consumer<Result> then) {
+  /** Returns what passes the result on, and then ends the span. */
+  public static Answerable endingAfter(Invocation invocation, Answerable to) {
     Span span = invocation.span();
     if (!span.isRecording()) {
-      return then;
+      return to;
     }
     String[] typeAndName = invocation.object().split("/", 2);
     span.updateName(typeAndName[0] + "." + invocation.method())
         .setAttribute("tenure.type", typeAndName[0])
         .setAttribute("tenure.name", typeAndName[1])
         .setAttribute("tenure.method", invocation.method());
-    return result -> {
-      then.accept(result);
+    return (tag, result) -> {
+      to.answer(tag, result);
       span.setAttribute("tenure.code", result.code().word);
       if (result.code().httpStatus >= 500) {
         span.setStatus(StatusCode.ERROR, result.code().word);

@@ -1,10 +1,15 @@
 package io.tenure.edge.routing;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.protobuf.Message;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
+import io.tenure.loop.Loop;
+import io.tenure.loop.PassWallClock;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
+import io.tenure.wire.CallBody;
 import io.tenure.wire.Events;
 import io.tenure.wire.Group;
 import io.tenure.wire.Pace;
@@ -14,6 +19,8 @@ import io.tenure.wire.Reply;
 import io.tenure.wire.Unsubscribe;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -21,8 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** What a lane has out with each host, attempts and subscriptions, and when to give up on them. */
 public final class Hosts {
@@ -42,112 +49,45 @@ public final class Hosts {
   /** A lost region may have had a hundred hosts, and each ping to one means dialling it. */
   private static final int SUSPECTS_PER_TICK = 2;
 
-  public interface Listener {
-    default void replied(Reply reply) {}
-
-    default boolean takesLateReply() {
-      return false;
-    }
-
-    /** The answer to an attempt that was {@linkplain #lost given up} for taking too long. */
-    default void repliedLate(Hint route, Reply reply) {}
-
-    default void events(Events events) {}
-
-    default void view(PresenceView view) {}
-
-    /** Whether a missing answer is to be taken for late rather than lost, as in an overload. */
-    default boolean mayBeQueued() {
-      return false;
-    }
-
-    /** Nothing more will be heard. If the route is to blame, its hint should go. */
-    void lost(boolean blameRoute);
-  }
-
-  /** An attempt, or the subscription that one has started. */
-  public static final class Sent {
-    private final long id;
-    private final Hint route;
-    private final long sentNanos;
-    private final Listener listener;
-    private final SentTable among;
-
-    // These three belong to that table.
-    Sent nextInSlot;
-    Sent older;
-    Sent newer;
-
-    Sent(long id, Hint route, long sentNanos, Listener listener, SentTable among) {
-      this.id = id;
-      this.route = route;
-      this.sentNanos = sentNanos;
-      this.listener = listener;
-      this.among = among;
-    }
-
-    public long id() {
-      return id;
-    }
-
-    public Hint route() {
-      return route;
-    }
-
-    public void forget() {
-      among.remove(this);
-    }
-
-    private void lose(boolean blameRoute) {
-      if (among.remove(this)) {
-        listener.lost(blameRoute);
-      }
-    }
-  }
-
-  private record Peer(
-      Address address,
-      HostFailureDetector pulse,
-      HostClock clock,
-      SentTable attempts,
-      SentTable subscriptions) {
-    Stream<Sent> all() {
-      return Stream.concat(attempts.stream(), subscriptions.stream());
-    }
-  }
+  /** An attempt that was given up for taking too long, while its call may still be open. */
+  private record Overdue(PendingCall call, Hint route) {}
 
   private final Context context;
+  private final Loop loop;
   private final Rosters rosters;
   private final Map<String, Peer> peers = new LinkedHashMap<>();
   private final Set<Integer> troubled = new HashSet<>();
   private final SequencedSet<String> suspects = new LinkedHashSet<>();
-
-  /** Attempts that were given up as overdue, by their ids, while their calls may still be open. */
-  private final Map<Long, Sent> overdue = new LinkedHashMap<>();
-
-  private long nextId;
+  private final OpenTable<PendingCall> attempts;
+  private final Map<Long, Overdue> overdue = new LinkedHashMap<>();
+  private final Call.Builder nextAttempt = Call.newBuilder();
+  private final PassWallClock wallClock;
+  private final int clockId;
   private int budget = MAX_BUDGET;
 
   public Hosts(Context context, Rosters rosters) {
     this.context = context;
+    this.loop = context.loop();
     this.rosters = rosters;
-    this.nextId = context.firstId();
+    this.attempts = new OpenTable<>(context.firstId());
+    this.wallClock = new PassWallClock(loop);
+    this.clockId = Long.hashCode(context.nanoTime());
   }
 
   public boolean isDown(String host) {
-    return peerOf(host).pulse().isDown();
+    return peerOf(host).pulse.isDown();
   }
 
   boolean isGivenUp(String host) {
-    return peerOf(host).pulse().isGivenUp(context.nanoTime());
+    return peerOf(host).pulse.isGivenUp(context.nanoTime());
   }
 
   boolean isFlapping(String host) {
-    return peerOf(host).pulse().isFlapping(context.nanoTime());
+    return peerOf(host).pulse.isFlapping(context.nanoTime());
   }
 
   boolean isStopping(String host) {
-    return peerOf(host).pulse().isStopping();
+    return peerOf(host).pulse.isStopping();
   }
 
   /** A host that this node's map lacks has left, has joined unheard of, or was made up. */
@@ -155,7 +95,7 @@ public final class Hosts {
     if (context.layout().node(host).isEmpty()) {
       return true;
     }
-    HostFailureDetector pulse = peerOf(host).pulse();
+    HostFailureDetector pulse = peerOf(host).pulse;
     return pulse.isDown() && pulse.downForNanos(context.nanoTime()) > CUT_OFF_NANOS;
   }
 
@@ -166,32 +106,46 @@ public final class Hosts {
   void troubleAt(int shard) {
     if (troubled.add(shard)) {
       rosters.check(shard);
-      context.layout().group(shard).getHostsList().forEach(host -> peerOf(host).pulse().doubt());
+      context.layout().group(shard).getHostsList().forEach(host -> peerOf(host).pulse.doubt());
     }
   }
 
-  /** The call must have the time at which it is sent. */
-  public Sent send(Hint route, Call.Builder call, Listener listener) {
+  /** The lane's one builder, which has nothing but the time. */
+  Call.Builder newAttempt() {
+    return nextAttempt.clear().setSentNanos(loop.passNanos()).setClockId(clockId);
+  }
+
+  void send(Peer peer, Hint route, Call.Builder attempt, PendingCall call) {
     budget = Math.min(MAX_BUDGET, budget + 1);
+    peer.attempts++;
+    call.peer = peer;
+    call.route = route;
+    call.attemptId = attempts.add(call, attempt.getSentNanos());
+    long leftMillis = (long) attempt.getTimeLeftMillis() + OpenCalls.REPLY_MILLIS;
+    attempt.setGivenUpWallMillis(wallClock.millis() + peer.aheadMillis + leftMillis);
+    Call built = attempt.setId(call.attemptId).build();
+    // The builder must not keep large arguments in memory.
+    attempt.setBody(CallBody.EMPTY);
+    context.outbox().send(peer.address, built);
+  }
+
+  /** Stops waiting for the reply to the call's attempt, if it still does. */
+  void forget(PendingCall call) {
+    if (call.peer != null) {
+      call.peer.attempts--;
+      call.peer = null;
+      attempts.remove(call.attemptId);
+    }
+  }
+
+  public Subscription subscribed(long id, Hint route, Subscription.Listener listener) {
     Peer peer = peerOf(route.host());
-    var sent = track(nextId++, route, call.getSentNanos(), listener, peer.attempts());
-    peer.clock().stamp(call);
-    context.outbox().send(peer.address(), call.setId(sent.id()).build());
-    return sent;
+    var subscription = new Subscription(id, route, peer, listener);
+    peer.subscriptions.put(id, subscription);
+    return subscription;
   }
 
-  public Sent subscribed(long id, Hint route, Listener listener) {
-    return track(id, route, context.nanoTime(), listener, peerOf(route.host()).subscriptions());
-  }
-
-  private static Sent track(
-      long id, Hint route, long nowNanos, Listener listener, SentTable among) {
-    var sent = new Sent(id, route, nowNanos, listener, among);
-    among.add(sent);
-    return sent;
-  }
-
-  public void pace(Sent subscription, int eventsPerSecond) {
+  public void pace(Subscription subscription, int eventsPerSecond) {
     Pace pace =
         Pace.newBuilder()
             .setSubscription(subscription.id())
@@ -204,14 +158,19 @@ public final class Hosts {
     context.outbox().send(Address.host(host), Unsubscribe.newBuilder().setSubscription(id).build());
   }
 
-  public void receive(String host, Message message) {
+  /** Whatever a host says shows that it is alive. */
+  private Peer heardFrom(String host) {
     Peer peer = peerOf(host);
-    long nowNanos = context.nanoTime();
-    peer.pulse().heard(nowNanos);
+    peer.pulse.heard(loop.passNanos());
+    return peer;
+  }
+
+  public void receive(String host, Message message) {
+    Peer peer = heardFrom(host);
     switch (message) {
-      case Reply reply -> replied(peer, reply, nowNanos);
+      case Reply reply -> replied(peer, reply);
       case Events events -> {
-        Sent subscription = peer.subscriptions().get(events.getSubscription());
+        Subscription subscription = peer.subscriptions.get(events.getSubscription());
         if (subscription != null) {
           subscription.listener.events(events);
         } else {
@@ -219,7 +178,7 @@ public final class Hosts {
         }
       }
       case PresenceView view -> {
-        Sent subscription = peer.subscriptions().get(view.getSubscription());
+        Subscription subscription = peer.subscriptions.get(view.getSubscription());
         if (subscription != null) {
           subscription.listener.view(view);
         }
@@ -229,83 +188,100 @@ public final class Hosts {
     }
   }
 
-  private static void ended(Peer peer, long id) {
-    Sent subscription = peer.subscriptions().get(id);
-    // It may have ended before the reply that starts it got through the output gate.
-    Sent sent = subscription != null ? subscription : peer.attempts().get(id);
-    if (sent != null) {
-      sent.lose(false);
+  private void ended(Peer peer, long id) {
+    Subscription subscription = peer.subscriptions.get(id);
+    if (subscription != null) {
+      subscription.lose();
+    } else if (attemptWith(peer, id) != null) {
+      // It has ended before the reply that starts it got through the output gate.
+      lose(id, /* blameRoute= */ false);
     }
   }
 
-  private void replied(Peer peer, Reply reply, long nowNanos) {
-    peer.pulse().saidStopping(reply.getHostIsStopping());
-    Sent sent = peer.attempts().get(reply.getId());
-    if (sent != null) {
-      sent.forget();
-      if (nowNanos - sent.sentNanos > TIMEOUT_NANOS / 2) {
-        peer.pulse().answeredLate(nowNanos);
+  private PendingCall attemptWith(Peer peer, long id) {
+    PendingCall call = attempts.get(id);
+    return call != null && peer.equals(call.peer) ? call : null;
+  }
+
+  private void replied(Peer peer, Reply reply) {
+    peer.pulse.saidStopping(reply.getHostIsStopping());
+    PendingCall call = attemptWith(peer, reply.getId());
+    if (call != null) {
+      long nowNanos = loop.passNanos();
+      if (nowNanos - attempts.sinceNanos(reply.getId()) > TIMEOUT_NANOS / 2) {
+        peer.pulse.answeredLate(nowNanos);
       }
-      peer.clock().learnFrom(reply);
-      sent.listener.replied(reply);
+      forget(call);
+      if (!reply.isPlain() && reply.getWallMillis() != 0) {
+        peer.aheadMillis = reply.getWallMillis() - loop.wallMillis();
+      }
+      call.replied(peer.host, reply);
     } else if (reply.getSubscribed()) {
       // A subscription that we had given up on has started after all.
-      unsubscribe(peer.address().node(), reply.getId());
-    } else if (overdue.containsKey(reply.getId())) {
-      repliedLate(peer.address().node(), reply);
-    }
-  }
-
-  private void repliedLate(String host, Reply reply) {
-    Sent sent = overdue.remove(reply.getId());
-    if (sent.route().host().equals(host) && sent.listener.takesLateReply()) {
-      sent.listener.repliedLate(sent.route(), reply);
+      unsubscribe(peer.host, reply.getId());
+    } else {
+      Overdue late = overdue.remove(reply.getId());
+      if (late != null && late.route().host().equals(peer.host) && late.call().takesLateReply()) {
+        late.call().repliedLate(late.route(), reply);
+      }
     }
   }
 
   public void linkLost(String host) {
     Peer peer = peers.get(host);
     if (peer != null) {
-      peer.pulse().markDown(context.nanoTime());
-      lose(peer.all(), _ -> true);
+      peer.pulse.markDown(context.nanoTime());
+      loseAll(List.of(peer), (_, _) -> true);
     }
   }
 
   /** Gives up on everything that was sent under a tenancy that has since ended. */
   public void rosterChanged() {
-    lose(peers.values().stream().flatMap(Peer::all), sent -> rosters.hasEnded(sent.route()));
+    loseAll(peers.values(), (_, route) -> rosters.hasEnded(route));
   }
 
   public void tick() {
     long nowNanos = context.nanoTime();
     budget = Math.min(MAX_BUDGET, budget + CALLS_PER_RESEND);
     troubled.clear();
-    overdue.values().removeIf(sent -> !sent.listener.takesLateReply());
+    overdue.values().removeIf(late -> !late.call().takesLateReply());
     doubtSomeSuspects(nowNanos);
     HostFailureDetector.Pauses pauses =
         HostFailureDetector.Pauses.among(
-            count(peer -> !peer.subscriptions().isEmpty()), count(peer -> peer.pulse().isDown()));
-    for (var entry : List.copyOf(peers.entrySet())) {
-      Peer peer = entry.getValue();
-      boolean wasDown = peer.pulse().isDown();
-      if (peer.pulse()
-          .tick(nowNanos, !peer.attempts().isEmpty(), !peer.subscriptions().isEmpty(), pauses)) {
-        context.outbox().send(Address.host(entry.getKey()), Ping.getDefaultInstance());
+            count(peer -> !peer.subscriptions.isEmpty()), count(peer -> peer.pulse.isDown()));
+    List<Peer> down = new ArrayList<>();
+    for (Peer peer : List.copyOf(peers.values())) {
+      boolean wasDown = peer.pulse.isDown();
+      if (peer.pulse.tick(nowNanos, peer.attempts > 0, !peer.subscriptions.isEmpty(), pauses)) {
+        context.outbox().send(peer.address, Ping.getDefaultInstance());
       }
-      if (peer.pulse().isDown() && !wasDown) {
-        suspectRegionOf(entry.getKey());
-      }
-      if (peer.pulse().isDown()) {
-        // What it holds a lease for can go nowhere else until its tenancy ends. The rest can.
-        peer.all().forEach(sent -> troubleAt(sent.route().shard()));
-        boolean isCutOff = isCutOff(entry.getKey());
-        lose(peer.all(), sent -> isCutOff || sent.route().tenancy() == 0);
-        if (context.layout().node(entry.getKey()).isEmpty()) {
-          // It has left the cluster.
-          peers.remove(entry.getKey());
+      if (peer.pulse.isDown()) {
+        down.add(peer);
+        if (!wasDown) {
+          suspectRegionOf(peer.host);
         }
-      } else {
-        chaseSlowAttempts(peer, nowNanos);
+      }
+    }
+    if (!down.isEmpty()) {
+      giveUpOn(down);
+    }
+    chaseSlowAttempts(nowNanos);
+    attempts.trim();
+  }
+
+  /** What a host holds a lease for can go nowhere else until its tenancy ends. The rest can. */
+  private void giveUpOn(List<Peer> down) {
+    Set<Peer> cutOff = down.stream().filter(peer -> isCutOff(peer.host)).collect(toSet());
+    loseAll(
+        down,
+        (peer, route) -> {
+          troubleAt(route.shard());
+          return cutOff.contains(peer) || route.tenancy() == 0;
+        });
+    for (Peer peer : down) {
+      boolean hasLeft = context.layout().node(peer.host).isEmpty();
+      if (hasLeft && peer.attempts == 0 && peer.subscriptions.isEmpty()) {
+        peers.remove(peer.host);
       }
     }
   }
@@ -329,7 +305,7 @@ public final class Hosts {
 
   private void doubtSomeSuspects(long nowNanos) {
     for (int left = SUSPECTS_PER_TICK; left > 0 && !suspects.isEmpty(); ) {
-      HostFailureDetector detector = peerOf(suspects.removeFirst()).pulse();
+      HostFailureDetector detector = peerOf(suspects.removeFirst()).pulse;
       if (!detector.isDown() && !detector.isOverdue(nowNanos)) {
         detector.doubt();
         left--;
@@ -341,43 +317,63 @@ public final class Hosts {
     return (int) peers.values().stream().filter(which).count();
   }
 
-  private void chaseSlowAttempts(Peer peer, long nowNanos) {
-    List<Sent> timedOut = new ArrayList<>();
-    for (Sent sent = peer.attempts().oldest(); sent != null; sent = sent.newer) {
-      long ageNanos = nowNanos - sent.sentNanos;
-      if (ageNanos < SLOW_NANOS) {
-        break;
+  private void chaseSlowAttempts(long nowNanos) {
+    List<Long> timedOut = new ArrayList<>();
+    for (PendingCall call : attempts.begunBy(nowNanos - SLOW_NANOS)) {
+      HostFailureDetector pulse = call.peer.pulse;
+      if (pulse.isDown()) {
+        continue;
       }
-      rosters.check(sent.route().shard());
-      if (peer.pulse().isOverdue(nowNanos)) {
-        troubleAt(sent.route().shard());
+      rosters.check(call.route.shard());
+      if (pulse.isOverdue(nowNanos)) {
+        troubleAt(call.route.shard());
       }
-      if (ageNanos > TIMEOUT_NANOS
-          && !peer.pulse().isBehind(nowNanos)
-          && !sent.listener.mayBeQueued()
-          && budget >= CALLS_PER_RESEND) {
-        budget -= CALLS_PER_RESEND;
-        timedOut.add(sent);
+      if (nowNanos - attempts.sinceNanos(call.attemptId) > TIMEOUT_NANOS
+          && !pulse.isBehind(nowNanos)
+          && !call.mayBeQueued()) {
+        timedOut.add(call.attemptId);
       }
     }
-    timedOut.forEach(sent -> overdue.put(sent.id(), sent));
-    timedOut.forEach(sent -> sent.lose(true));
+    Collections.sort(timedOut);
+    timedOut = timedOut.subList(0, Math.min(timedOut.size(), budget / CALLS_PER_RESEND));
+    budget -= timedOut.size() * CALLS_PER_RESEND;
+    timedOut.forEach(id -> overdue.put(id, new Overdue(attempts.get(id), attempts.get(id).route)));
+    timedOut.forEach(id -> lose(id, /* blameRoute= */ true));
   }
 
-  private static void lose(Stream<Sent> candidates, Predicate<Sent> which) {
-    candidates.filter(which).toList().forEach(sent -> sent.lose(false));
+  /** Gives up on some of what is out with these hosts: the attempts first, and oldest first. */
+  private void loseAll(Collection<Peer> among, BiPredicate<Peer, Hint> which) {
+    Set<Peer> busy = among.stream().filter(peer -> peer.attempts > 0).collect(toSet());
+    List<Subscription> subscriptions =
+        among.stream().flatMap(peer -> peer.subscriptions.values().stream()).toList();
+    long[] lostAttempts =
+        (busy.isEmpty() ? List.<PendingCall>of() : attempts.begunBy(context.nanoTime()))
+            .stream()
+                .filter(call -> busy.contains(call.peer) && which.test(call.peer, call.route))
+                .mapToLong(call -> call.attemptId)
+                .sorted()
+                .toArray();
+    List<Subscription> lostSubscriptions =
+        subscriptions.stream().filter(it -> which.test(it.peer, it.route())).toList();
+    for (long id : lostAttempts) {
+      lose(id, /* blameRoute= */ false);
+    }
+    lostSubscriptions.forEach(Subscription::lose);
   }
 
-  private Peer peerOf(String host) {
+  /** Does nothing if the attempt has ended meanwhile. */
+  private void lose(long id, boolean blameRoute) {
+    PendingCall call = attempts.get(id);
+    if (call != null) {
+      forget(call);
+      call.lost(blameRoute);
+    }
+  }
+
+  Peer peerOf(String host) {
     Peer peer = peers.get(host);
     if (peer == null) {
-      peer =
-          new Peer(
-              Address.host(host),
-              new HostFailureDetector(() -> context.layout().timeouts(), context.nanoTime()),
-              new HostClock(context.loop()),
-              new SentTable(),
-              new SentTable());
+      peer = new Peer(host, context);
       peers.put(host, peer);
     }
     return peer;

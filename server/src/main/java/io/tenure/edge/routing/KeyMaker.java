@@ -3,6 +3,7 @@ package io.tenure.edge.routing;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tenure.cluster.Context;
+import io.tenure.loop.PassWallClock;
 import java.util.UUID;
 
 /** Makes UUIDv7 keys for calls that came without one, so that the edge may safely resend them. */
@@ -11,6 +12,7 @@ final class KeyMaker {
   private static final long LATEST_CREDIBLE_MILLIS = 1L << 47;
 
   private final Context context;
+  private final PassWallClock wallClock;
   private final long startNanos;
 
   /** Read once, so that a wall clock which jumps back later cannot make keys look old. */
@@ -18,6 +20,7 @@ final class KeyMaker {
 
   KeyMaker(Context context) {
     this.context = context;
+    this.wallClock = new PassWallClock(context.loop());
     this.startNanos = context.nanoTime();
     this.startMillis = context.loop().wallMillis();
   }
@@ -25,7 +28,7 @@ final class KeyMaker {
   String next() {
     // The wall clock may have been behind at the start. An early key costs lookups; an old one
     // fails.
-    long millis = Math.max(nowMillis(), context.loop().wallMillis());
+    long millis = Math.max(nowMillis(), wallClock.millis());
     long high = millis << 16 | 0x7000 | context.random().nextInt(0x1000);
     long low = Long.MIN_VALUE | context.random().nextLong() >>> 2;
     return new UUID(high, low).toString();
@@ -39,6 +42,6 @@ final class KeyMaker {
   }
 
   private long nowMillis() {
-    return startMillis + NANOSECONDS.toMillis(context.nanoTime() - startNanos);
+    return startMillis + NANOSECONDS.toMillis(context.loop().passNanos() - startNanos);
   }
 }

@@ -6,68 +6,109 @@ import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallBody;
+import io.tenure.wire.CallerInfo;
 import io.tenure.wire.CallerKeys;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
+import java.util.List;
 
 /**
- * A client's call, from when the edge takes it until it is answered, over however many attempts.
+ * A client's call, from when the edge takes it until it is answered, over however many attempts. It
+ * is its own entry in the lane's tables, and holds the one attempt that it has out.
  */
 public abstract class PendingCall {
   public final Invocation invocation;
-  final long startedNanos;
-
-  /** The attempt that is out now, or null. */
-  public Hosts.Sent sent;
+  protected final Router router;
 
   /** What the lane has counted for this call. */
   final int heldBytes;
 
+  long startedNanos;
+
   /** It works for another call, which is counted in its place and ends it in time. */
   boolean isWithinAnother;
 
-  /** Null unless it has been admitted. */
-  Chain.Link<PendingCall> amongOpen;
+  /** Its id among the {@link OpenCalls}, or 0. */
+  long openId;
 
-  private final OpenCalls calls;
+  // These two belong to Hosts. The peer is null unless that waits for the attempt's reply.
+  long attemptId;
+  Peer peer;
+
+  /** That of the attempt that is out, or whose end is being dealt with. Otherwise null. */
+  Hint route;
+
+  // These two belong to SharedReads. The list is null while there are none.
+  short readSlot = -1;
+  List<PendingCall> latecomers;
+
   private final boolean isEdgeKey;
   private CallBody body;
   private boolean hasUnknownAttempt;
   private boolean finished;
   private int lastShard;
 
-  public PendingCall(Invocation invocation, OpenCalls calls) {
+  protected PendingCall(Router router, Invocation invocation) {
+    this.router = router;
     this.invocation = invocation;
-    this.calls = calls;
-    this.heldBytes = invocation.arguments().size();
-    this.startedNanos = calls.nanoTime();
-    this.isEdgeKey = !invocation.body().hasKey() && invocation.mayWrite();
-    this.body = isEdgeKey ? invocation.body().withKey(calls.keys.next()) : invocation.body();
+    CallBody asked = invocation.body();
+    this.heldBytes = asked.arguments().size();
+    this.isEdgeKey = !asked.hasKey() && invocation.mayWrite();
+    this.body = isEdgeKey ? asked.withKey(router.calls.keys.next()) : asked;
   }
 
   /** Takes the one and only answer. The reply is null if no host gave one. */
-  public abstract void answered(Result result, Reply reply);
+  protected abstract void answered(Result result, Reply reply);
 
-  public boolean isFinished() {
+  /** This host has answered the attempt that was out. */
+  protected abstract void replied(String host, Reply reply);
+
+  /** Nothing more will be heard of the attempt. If its route is to blame, the hint should go. */
+  protected abstract void lost(boolean blameRoute);
+
+  /** Sends a read that was given to {@link SharedReads}. Its answer is for these others too. */
+  protected void sendFor(List<PendingCall> others) {
+    throw new IllegalStateException("this kind of call is not shared");
+  }
+
+  boolean takesLateReply() {
+    return false;
+  }
+
+  /** The answer to an attempt that was {@linkplain #lost given up} for taking too long. */
+  void repliedLate(Hint lateRoute, Reply reply) {}
+
+  /** Whether a missing answer is to be taken for late rather than lost, as in an overload. */
+  boolean mayBeQueued() {
+    return false;
+  }
+
+  public final boolean isFinished() {
     return finished;
   }
 
-  public Call.Builder toCall(int shard) {
+  public final boolean hasAttemptOut() {
+    return route != null;
+  }
+
+  /** Begins an attempt, which must be sent or dropped before the lane begins another. */
+  final Call.Builder beginAttempt(int shard) {
+    if (route != null) {
+      giveUpAttempt();
+    }
     lastShard = shard;
-    long nowNanos = calls.nanoTime();
-    Call.Builder call = Call.newBuilder().setSentNanos(nowNanos).setClockId(calls.clockId);
-    call.setBody(body);
-    if (!invocation.caller().getSubject().isEmpty()) {
-      call.setCaller(invocation.caller());
+    Call.Builder call = router.hosts.newAttempt().setBody(body);
+    CallerInfo caller = invocation.caller();
+    if (!caller.getSubject().isEmpty()) {
+      call.setCaller(caller);
     }
     if (!isEdgeKey && body.hasKey()) {
-      CallerKeys.assign(call, invocation.caller());
+      CallerKeys.assign(call, caller);
     }
     if (!invocation.bytesArgument().isEmpty()) {
       call.setBytesArgument(invocation.bytesArgument());
     }
     if (!invocation.strings().isEmpty()) {
-      // Even an empty list would give the call a list of its own.
       call.addAllStringArguments(invocation.strings());
     }
     CallSpans.attempt(invocation, call, shard);
@@ -75,7 +116,20 @@ public abstract class PendingCall {
         .setFromQuery(invocation.fromQuery())
         .setEdgeKey(isEdgeKey)
         .setQuorum(invocation.quorum())
-        .setTimeLeftMillis(calls.timeLeftMillis(this, nowNanos));
+        .setTimeLeftMillis(OpenCalls.timeLeftMillis(this, call.getSentNanos()));
+  }
+
+  protected final Call.Builder beginAttemptIn(Subscription subscription) {
+    return beginAttempt(subscription.shard);
+  }
+
+  protected final void sendIn(Subscription subscription, Call.Builder attempt) {
+    router.hosts.send(subscription.peer, subscription.route(), attempt, this);
+  }
+
+  /** The host's reply has said what became of the attempt. */
+  protected final void attemptEnded() {
+    route = null;
   }
 
   protected boolean mayWrite() {
@@ -84,11 +138,11 @@ public abstract class PendingCall {
 
   /** Stops waiting for the attempt that is out, which may have run or may yet. */
   public void giveUpAttempt() {
-    if (sent != null) {
+    if (route != null) {
       // An attempt for a name with no home is only a trial, and cannot apply.
-      hasUnknownAttempt |= invocation.mayWrite() && sent.route().shard() != 0;
-      sent.forget();
-      sent = null;
+      hasUnknownAttempt |= invocation.mayWrite() && route.shard() != 0;
+      router.hosts.forget(this);
+      route = null;
     }
   }
 
@@ -97,15 +151,15 @@ public abstract class PendingCall {
     if (reply.getStatus() != Status.KEY_EXPIRED || !isEdgeKey || hasUnknownAttempt) {
       return false;
     }
-    calls.keys.catchUpWith(reply.getKeyClockMillis());
-    body = body.withKey(calls.keys.next());
+    router.calls.keys.catchUpWith(reply.getKeyClockMillis());
+    body = body.withKey(router.calls.keys.next());
     return true;
   }
 
   public void finish(Code code, Reply reply, String host) {
-    calls.admission.answered(invocation.object(), startedNanos, host, reply);
+    router.calls.admission.answered(body, startedNanos, host, reply);
     if (code == Code.KEY_EXPIRED && isEdgeKey) {
-      calls.keys.catchUpWith(reply.getKeyClockMillis());
+      router.calls.keys.catchUpWith(reply.getKeyClockMillis());
       fail(Code.UNAVAILABLE, "the key that the edge gave this call has expired");
       return;
     }
@@ -132,7 +186,7 @@ public abstract class PendingCall {
   void timeOut() {
     giveUpAttempt();
     String cause =
-        lastShard != 0 && calls.leaders.hasDiskTrouble(lastShard)
+        lastShard != 0 && router.calls.leaders.hasDiskTrouble(lastShard)
             ? ". A disk of its shard is full, or takes no writes"
             : "";
     if (hasUnknownAttempt) {
@@ -146,7 +200,7 @@ public abstract class PendingCall {
   public void finish(Result result, Reply reply) {
     finished = true;
     if (!isWithinAnother) {
-      calls.finished(this, result);
+      router.calls.finished(this, result);
     }
     answered(result, reply);
   }

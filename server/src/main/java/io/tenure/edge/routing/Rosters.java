@@ -31,10 +31,17 @@ public final class Rosters {
   private final Runnable onNews;
   private final Map<Integer, Known> byShard = new HashMap<>();
 
+  private int version;
+
   public Rosters(Context context, GroupClient groupClient, Runnable onNews) {
     this.context = context;
     this.groupClient = groupClient;
     this.onNews = onNews;
+  }
+
+  /** It changes whenever a tenancy may have been found to be ended or orphaned. */
+  int version() {
+    return version;
   }
 
   public boolean hasEnded(Hint hint) {
@@ -48,7 +55,9 @@ public final class Rosters {
 
   /** The tenancy's host has restarted, so its objects can only wait for it to end. */
   void markOrphaned(Hint hint) {
-    knownOf(hint.shard()).orphans.add(hint.tenancy());
+    if (knownOf(hint.shard()).orphans.add(hint.tenancy())) {
+      version++;
+    }
   }
 
   boolean isOrphaned(Hint hint) {
@@ -97,6 +106,7 @@ public final class Rosters {
     known.heardNanos = context.nanoTime();
     known.orphans.removeIf(tenancy -> hasEnded(roster, tenancy));
     if (isNews) {
+      version++;
       onNews.run();
     }
   }

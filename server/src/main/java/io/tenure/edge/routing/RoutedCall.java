@@ -10,16 +10,13 @@ import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Lengths;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
-import io.tenure.wire.Subscribe;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** One call's way to its object: by hint, guess or directory, by redirect, and again if need be. */
-public final class RoutedCall extends PendingCall implements Hosts.Listener {
+public abstract class RoutedCall extends PendingCall {
   /** One redirect and one resend are ordinary. After that something is wrong, so back off. */
   private static final int PROMPT_RETRIES = 2;
 
@@ -27,16 +24,11 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(20).toNanos();
   private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(400).toNanos();
 
-  public interface Arrival {
-    /** The reply is null if no host gave one. */
-    void arrived(Result result, Reply reply, int shard);
-  }
+  /** A client that hangs up at once may still mean its call to run. */
+  private static final long LEAST_PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private final Router router;
-  private final Subscribe subscribe;
-  private final Arrival arrival;
-  private Consumer<Hint> onHolderCutOff = _ -> {};
-  private Predicate<Call.Builder> beforeAttempt = _ -> true;
+  /** That of its object's name among the {@link Hints}. */
+  private final long hintKey;
 
   /** The hint that the latest attempt went around, because its host is lost. Or else null. */
   private Hint bypassed;
@@ -47,9 +39,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   private int shard;
   private int retries;
   private boolean contests;
-  private boolean isChecked;
   private boolean hasAskedDirectory;
-  private boolean waitsForSlowHost;
 
   /** It has a place among the {@link NewNames}. */
   private boolean isNewName;
@@ -65,44 +55,53 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
 
   private List<String> decliners = List.of();
 
-  /** With {@code subscribe} not null, the call starts a subscription where it arrives. */
-  public RoutedCall(Router router, Invocation invocation, Subscribe subscribe, Arrival arrival) {
-    super(invocation, router.calls);
-    this.router = router;
-    this.subscribe = subscribe;
-    this.arrival = arrival;
+  protected RoutedCall(Router router, Invocation invocation) {
+    super(router, invocation);
+    this.hintKey = router.hints.keyOf(invocation.body());
   }
 
-  /** The listener hears of each redirect to a host that this edge cannot reach. */
-  public void start(Consumer<Hint> onHolderCutOff) {
-    this.onHolderCutOff = onHolderCutOff;
-    start();
+  /** Takes the one and only answer. The reply is null if no host gave one. */
+  protected abstract void arrived(Result result, Reply reply);
+
+  /** Sees each attempt before it is sent. It may add to it, or say no and end the call. */
+  protected boolean prepare(Call.Builder attempt) {
+    return true;
   }
 
-  /**
-   * Has the call wait for as long as its host lives. That is for a call whose callee may keep no
-   * record of it, so that a copy would start the work again.
-   */
-  public void waitForSlowHost() {
-    waitsForSlowHost = true;
+  /** Whether an answer to one attempt answers them all. */
+  protected boolean areAttemptsAlike() {
+    return true;
   }
 
   /**
-   * The check sees each attempt before it is sent. It may add to it, or say no and end the call.
+   * Whether the call waits for as long as its host lives. That is for a call whose callee may keep
+   * no record of it, so that a copy would start the work again.
    */
-  public void startChecked(Predicate<Call.Builder> check) {
-    this.beforeAttempt = check;
-    isChecked = true;
-    start();
+  protected boolean waitsForSlowHost() {
+    return false;
+  }
+
+  /** Whether nobody waits for the answer any more. */
+  protected boolean isAbandoned() {
+    return false;
+  }
+
+  /** Hears of each redirect to a host that this edge cannot reach. */
+  protected void holderIsCutOff(Hint holder) {}
+
+  /** The object's shard, or 0 if it is not known. */
+  protected final int shard() {
+    return shard;
   }
 
   /** For a call that has been admitted already. Its owner must end this one with it. */
-  public void startWithinAnotherCall() {
+  public final void startWithinAnotherCall() {
     isWithinAnother = true;
+    startedNanos = router.context.loop().passNanos();
     route();
   }
 
-  public void start() {
+  public final void start() {
     if (!router.calls.admit(this)) {
       return;
     }
@@ -113,21 +112,33 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     }
   }
 
-  void route() {
+  final void route() {
     if (isFinished()) {
       return;
     }
-    Hint hint = router.hints.of(object());
-    if (hint == null && shard == 0) {
-      guessOrAsk();
+    if (router.context.loop().passNanos() - startedNanos > LEAST_PATIENCE_NANOS && isAbandoned()) {
+      fail(Code.UNAVAILABLE, "the client has gone");
       return;
     }
+    Hint hint = router.hints.of(hintKey);
+    Peer owner = hint == null ? null : router.servingOwnerOf(hint);
+    if (owner != null) {
+      shard = hint.shard();
+      forwardedTo = 0;
+      contests = false;
+      bypassed = null;
+      send(owner, hint, /* mayDecline= */ false);
+    } else if (hint == null && shard == 0) {
+      guessOrAsk();
+    } else {
+      routeWithoutOwner(hint);
+    }
+  }
+
+  /** The hint may be null. */
+  private void routeWithoutOwner(Hint hint) {
     shard = hint == null ? shard : hint.shard();
-    boolean isHeld =
-        hint != null
-            && hint.namesHost()
-            && !router.rosters.hasEnded(hint)
-            && !router.context.layout().hasRetired(shard);
+    boolean isHeld = hint != null && router.isHeld(hint);
     if (!isHeld) {
       followShare();
     }
@@ -136,10 +147,8 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     bypassed = isHeld && !contests ? null : hint;
     if (!isHeld || contests) {
       sendToCandidate(shard, shard);
-    } else if (router.hasStopped(hint)) {
-      router.park(this, hint);
     } else {
-      send(hint, /* mayDecline= */ false);
+      router.park(this, hint);
     }
   }
 
@@ -149,7 +158,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     int start = forwardedTo != 0 ? forwardedTo : shard;
     int next = layout.isShard(forwardedTo) ? forwardedTo : layout.shardOf(start, object());
     if (next != shard) {
-      router.hints.forward(object(), shard, next);
+      router.hints.forward(hintKey, shard, next);
       shard = next;
     }
   }
@@ -191,7 +200,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
 
   private void settle(int home) {
     shard = home;
-    router.hints.learn(object(), Hint.homeOnly(home));
+    router.hints.learn(hintKey, Hint.homeOnly(home));
     route();
   }
 
@@ -221,19 +230,20 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     return ownHost.filter(router.hosts::isDown).isPresent();
   }
 
-  private void send(Hint route, boolean mayDecline) {
-    Call.Builder call =
-        toCall(route.shard())
-            .setChosen(route.tenancy() == 0)
+  private void send(Hint chosen, boolean mayDecline) {
+    send(router.hosts.peerOf(chosen.host()), chosen, mayDecline);
+  }
+
+  private void send(Peer to, Hint chosen, boolean mayDecline) {
+    Call.Builder attempt =
+        beginAttempt(chosen.shard())
+            .setChosen(chosen.tenancy() == 0)
             .setMayDecline(mayDecline)
             .setIsNewName(isNewName)
-            .setContests(contests);
-    call.setGuessed(isGuess(route));
-    if (subscribe != null) {
-      call.setSubscribe(subscribe);
-    }
-    if (beforeAttempt.test(call)) {
-      sent = router.hosts.send(route, call, this);
+            .setContests(contests)
+            .setGuessed(isGuess(chosen));
+    if (prepare(attempt)) {
+      router.hosts.send(to, chosen, attempt, this);
     } else {
       timeOut();
     }
@@ -244,34 +254,34 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   }
 
   @Override
-  public void replied(Reply reply) {
-    if (reply.getStatus() == Status.INTERRUPTED) {
+  protected final void replied(String host, Reply reply) {
+    Status status = reply.getStatus();
+    if (status == Status.INTERRUPTED) {
       startOver(/* blameRoute= */ true);
       return;
     }
-    Hint route = sent.route();
-    sent = null;
-    Code code = Code.of(reply.getStatus());
-    if (reply.getStatus() == Status.DECLINED) {
-      declinedBy(route, reply);
-    } else if (isGuess(route)) {
-      guessAnswered(route, code, reply);
-    } else if (route.shard() == 0) {
+    Hint taken = route;
+    attemptEnded();
+    Code code = Code.of(status);
+    if (status == Status.DECLINED) {
+      declinedBy(taken, reply);
+    } else if (isGuess(taken)) {
+      guessAnswered(taken, code, reply);
+    } else if (taken.shard() == 0) {
       tried(code, reply);
     } else {
-      answeredAtHome(route, code, reply);
+      answeredAtHome(taken, code, reply);
     }
   }
 
-  /** Only a plain call's attempts are all alike, so that an answer to one answers them all. */
   @Override
-  public boolean takesLateReply() {
-    return !isFinished() && subscribe == null && !isChecked;
+  final boolean takesLateReply() {
+    return !isFinished() && areAttemptsAlike();
   }
 
   /** The resend would get this same result, but only after a further commit. */
   @Override
-  public void repliedLate(Hint route, Reply reply) {
+  final void repliedLate(Hint route, Reply reply) {
     if (reply.getStatus() == Status.OK && shard != 0 && route.shard() == shard) {
       giveUpAttempt();
       finish(Code.OK, reply, route.host());
@@ -281,7 +291,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   /** Asking the next host is no retry, and needs no pause. Only a faulty host declines twice. */
   private void declinedBy(Hint route, Reply reply) {
     if (route.tenancy() != 0 || decliners.contains(route.host())) {
-      router.hints.evict(object(), route);
+      router.hints.evict(hintKey, route);
       retry();
     } else {
       router.candidates.declined(crewShard, route.host(), reply);
@@ -309,7 +319,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   private void answeredAtHome(Hint route, Code code, Reply reply) {
     if (bypassed != null && bypassed.namesHost() && reply.getEpoch() != 0) {
       // Its epoch is only a host's word, and if that was too high, no true hint would replace it.
-      router.hints.evict(object(), bypassed);
+      router.hints.evict(hintKey, bypassed);
     }
     if (renewKey(reply) || (code == Code.OVERLOADED && hasOverdueAttempt)) {
       retry();
@@ -324,7 +334,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   private void learnOwner(Hint route, Reply reply) {
     long epoch = reply.getEpoch();
     if (epoch != 0 && epoch != route.epoch()) {
-      router.hints.learn(object(), new Hint(shard, route.host(), reply.getTenancy(), epoch));
+      router.hints.learn(hintKey, new Hint(shard, route.host(), reply.getTenancy(), epoch));
     }
   }
 
@@ -376,25 +386,24 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   }
 
   private void turnedAway(Hint route, Reply reply) {
-    router.hints.evict(object(), route);
+    router.hints.evict(hintKey, route);
     if (reply.getStatus() == Status.REDIRECT && Lengths.fitsNodeId(reply.getHolder())) {
       router.redirects.increment();
-      var holder =
-          new Hint(shard, reply.getHolder().intern(), reply.getTenancy(), reply.getEpoch());
-      router.hints.learn(object(), holder);
+      var holder = new Hint(shard, reply.getHolder(), reply.getTenancy(), reply.getEpoch());
+      router.hints.learn(hintKey, holder);
       if (holder.host().equals(route.host())) {
         router.rosters.markOrphaned(holder);
       } else if (router.hosts.isCutOff(holder.host())) {
-        onHolderCutOff.accept(holder);
+        holderIsCutOff(holder);
       }
     } else if (reply.getStatus() == Status.MOVED
         && router.context.layout().isOrWasShard(reply.getMovedTo())) {
       shard = reply.getMovedTo();
       forwardedTo = shard;
-      router.hints.forward(object(), route.shard(), shard);
+      router.hints.forward(hintKey, route.shard(), shard);
     } else if (reply.getStatus() == Status.NEEDS_HOME) {
       // Whoever named this shard was wrong, so the directory is asked again.
-      router.hints.forget(object(), shard);
+      router.hints.forget(hintKey, shard);
       shard = 0;
     } else if (reply.getStatus() == Status.SHARD_UNREACHABLE) {
       router.candidates.shun(shard, route.host());
@@ -415,26 +424,26 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
           () -> !isFinished(),
           home -> {
             if (home != 0 && home != unreachable) {
-              router.hints.forward(object(), unreachable, home);
+              router.hints.forward(hintKey, unreachable, home);
             }
           });
     }
   }
 
   @Override
-  public boolean mayBeQueued() {
-    return waitsForSlowHost || router.calls.admission.isOverloaded(object());
+  final boolean mayBeQueued() {
+    return waitsForSlowHost() || router.calls.admission.isOverloaded(object());
   }
 
   @Override
-  public void lost(boolean blameRoute) {
+  protected final void lost(boolean blameRoute) {
     hasOverdueAttempt |= blameRoute;
     startOver(blameRoute);
   }
 
   private void startOver(boolean blameRoute) {
     if (blameRoute) {
-      router.hints.evict(object(), sent.route());
+      router.hints.evict(hintKey, route);
     }
     giveUpAttempt();
     retry();
@@ -456,7 +465,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   }
 
   @Override
-  public void answered(Result result, Reply reply) {
+  protected final void answered(Result result, Reply reply) {
     if (isNewName) {
       isNewName = false;
       router.newNames.end(object());
@@ -465,7 +474,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
       router.takeovers.ended(object(), takeoverShard);
       takeoverShard = 0;
     }
-    arrival.arrived(result, reply, shard);
+    arrived(result, reply);
   }
 
   private String object() {

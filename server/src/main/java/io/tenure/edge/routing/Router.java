@@ -3,18 +3,22 @@ package io.tenure.edge.routing;
 import io.micrometer.core.instrument.Counter;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Homes;
+import io.tenure.cluster.Layout;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.flow.Limiter;
 import io.tenure.flow.ReadQueue;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/**
- * What a lane's {@link RoutedCall journeys} share, and the place where they wait out a failover.
- */
+/** What a lane's calls share, and the place where they wait out a failover. */
 public final class Router {
+  private static final int SERVING_SLOTS = 1024;
+
+  private record Serving(int shard, long tenancy, Peer peer) {}
+
   public final Context context;
   public final OpenCalls calls;
   public final Hints hints;
@@ -29,7 +33,14 @@ public final class Router {
   final NewNames newNames = new NewNames();
   final Counter redirects;
   final Counter retries;
-  public final Counter sharedSocketReads;
+  final SharedReads gets;
+  public final SharedReads socketReads;
+
+  /** The tenancies that were found to serve, as of one map and one version of the rosters. */
+  private final Serving[] serving = new Serving[SERVING_SLOTS];
+
+  private Layout judgedLayout;
+  private int judgedRosters;
 
   /** By the tenancy that they wait for, so that a tick looks at each dead host once. */
   private final Map<Hint, List<RoutedCall>> parked = new LinkedHashMap<>();
@@ -55,19 +66,54 @@ public final class Router {
     this.takeovers = new Takeovers(context.loop());
     this.redirects = context.meters().counter("tenure.edge.redirects");
     this.retries = context.meters().counter("tenure.edge.retries");
-    this.sharedSocketReads = context.meters().counter("tenure.edge.shared.socket.reads");
+    this.gets =
+        new SharedReads(context.loop(), context.meters().counter("tenure.edge.shared.gets"));
+    this.socketReads =
+        new SharedReads(
+            context.loop(), context.meters().counter("tenure.edge.shared.socket.reads"));
+  }
+
+  /** Whether the hint names a tenancy that is not known to have ended. */
+  boolean isHeld(Hint hint) {
+    return hint.namesHost()
+        && !rosters.hasEnded(hint)
+        && !context.layout().hasRetired(hint.shard());
   }
 
   /** The hint names a living tenancy whose host has just stopped serving, so nobody can. */
   private boolean isBlocked(Hint hint) {
-    return !rosters.hasEnded(hint)
-        && !hosts.isCutOff(hint.host())
-        && hasStopped(hint)
-        && !context.layout().hasRetired(hint.shard());
+    return isHeld(hint) && !hosts.isCutOff(hint.host()) && hasStopped(hint);
+  }
+
+  /**
+   * The hint's host, if its tenancy seems to serve, and otherwise null. Nearly every call asks, so
+   * what depends on the map and the rosters is remembered until they change.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  Peer servingOwnerOf(Hint hint) {
+    if (context.layout() != judgedLayout || rosters.version() != judgedRosters) {
+      judgedLayout = context.layout();
+      judgedRosters = rosters.version();
+      Arrays.fill(serving, null);
+    }
+    int slot = (int) (hint.shard() * 61L + hint.tenancy()) & (SERVING_SLOTS - 1);
+    Serving known = serving[slot];
+    if (known != null
+        && known.shard() == hint.shard()
+        && known.tenancy() == hint.tenancy()
+        && known.peer().host.equals(hint.host())
+        && !known.peer().pulse.isDown()) {
+      return known.peer();
+    }
+    if (!isHeld(hint) || hosts.isCutOff(hint.host()) || hasStopped(hint)) {
+      return null;
+    }
+    serving[slot] = new Serving(hint.shard(), hint.tenancy(), hosts.peerOf(hint.host()));
+    return serving[slot].peer();
   }
 
   /** Whether the process that has the hint's tenancy seems to be gone. */
-  boolean hasStopped(Hint hint) {
+  private boolean hasStopped(Hint hint) {
     return hosts.isDown(hint.host()) || rosters.isOrphaned(hint);
   }
 

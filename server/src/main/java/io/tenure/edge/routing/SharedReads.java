@@ -1,97 +1,88 @@
 package io.tenure.edge.routing;
 
 import io.micrometer.core.instrument.Counter;
-import io.tenure.cluster.Context;
 import io.tenure.edge.Invocation;
+import io.tenure.loop.Loop;
+import io.tenure.wire.Hashes;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Lets identical reads share one call, so that a crowd costs the owner little more than one reader.
  *
  * <p>The call is begun after all of its readers came. One that is already out may have run before a
- * write that a newcomer knows of, so newcomers gather for the next. A lone read never waits.
- *
- * @param <R> a reader
+ * write that a newcomer knows of, so newcomers gather behind it for the next. A lone read never
+ * waits.
  */
-public final class SharedReads<R> {
+public final class SharedReads {
   /** The longest that a read waits for company. */
   private static final long GATHER_NANOS = Duration.ofMillis(5).toNanos();
 
-  public interface Caller<R> {
-    /** Makes one call for all the readers, and runs {@code ended} when it has its answer. */
-    void call(Invocation read, List<R> readers, Runnable ended);
-  }
+  private static final int SLOTS = 1024;
 
-  /** The latest call of its kind that is out, and the readers who came too late for it. */
-  private final class Flight implements Runnable {
-    final Invocation read;
-    final long begunNanos = context.nanoTime();
-
-    /** Null while there are none. */
-    List<R> latecomers;
-
-    Flight(Invocation read) {
-      this.read = read;
-    }
-
-    /** Its latecomers wait no longer. */
-    @Override
-    public void run() {
-      follow(read, this);
-    }
-  }
-
-  private final Context context;
-  private final Caller<R> caller;
+  private final Loop loop;
   private final Counter saved;
-  private final Map<Invocation, Flight> flights = new HashMap<>();
 
-  public SharedReads(Context context, Counter saved, Caller<R> caller) {
-    this.context = context;
+  /** The latest read of each kind that is out. One that loses its slot gets no more company. */
+  private final PendingCall[] latest = new PendingCall[SLOTS];
+
+  private final long[] begunNanos = new long[SLOTS];
+
+  SharedReads(Loop loop, Counter saved) {
+    this.loop = loop;
     this.saved = saved;
-    this.caller = caller;
   }
 
-  public void add(Invocation read, R reader) {
-    Flight flight = flights.get(read);
-    if (flight == null) {
-      begin(read, List.of(reader));
-      return;
+  /** Returns the read behind which this one gathers, or null if it has been sent. */
+  public PendingCall add(PendingCall read) {
+    int slot = slotOf(read.invocation);
+    PendingCall out = latest[slot];
+    if (out == null || !out.invocation.equals(read.invocation)) {
+      begin(slot, read, List.of());
+      return null;
     }
-    if (flight.latecomers == null) {
-      flight.latecomers = new ArrayList<>();
-      long waitNanos = flight.begunNanos + GATHER_NANOS - context.nanoTime();
-      context.loop().after(Math.max(0, waitNanos), flight);
+    if (out.latecomers == null) {
+      out.latecomers = new ArrayList<>();
+      long waitNanos = begunNanos[slot] + GATHER_NANOS - loop.nanoTime();
+      loop.after(Math.max(0, waitNanos), () -> release(out));
     }
-    flight.latecomers.add(reader);
+    out.latecomers.add(read);
+    return out;
   }
 
-  /** Those who have gathered for this read wait no longer. */
-  public void hurry(Invocation read) {
-    follow(read, flights.get(read));
-  }
-
-  /** Forgets every reader. */
-  public void clear() {
-    flights.clear();
-  }
-
-  private void follow(Invocation read, Flight flight) {
-    if (flights.remove(read, flight) && flight.latecomers != null) {
-      begin(read, flight.latecomers);
+  /** Those who have gathered behind this call wait no longer. Every read must end with this. */
+  public void release(PendingCall out) {
+    List<PendingCall> readers = out.latecomers;
+    forget(out);
+    if (readers != null) {
+      readers.removeIf(PendingCall::isFinished);
+      if (!readers.isEmpty()) {
+        saved.increment(readers.size() - 1);
+        begin(out.readSlot, readers.getFirst(), readers.subList(1, readers.size()));
+      }
     }
   }
 
-  private void begin(Invocation read, List<R> readers) {
-    var flight = new Flight(read);
-    flights.put(read, flight);
-    if (readers.size() > 1) {
-      saved.increment(readers.size() - 1);
+  /** Those who have gathered behind this call are never sent from here. */
+  public void forget(PendingCall out) {
+    if (out.readSlot >= 0) {
+      out.latecomers = null;
+      if (out.equals(latest[out.readSlot])) {
+        latest[out.readSlot] = null;
+      }
     }
-    caller.call(read, readers, flight);
+  }
+
+  private void begin(int slot, PendingCall read, List<PendingCall> others) {
+    read.readSlot = (short) slot;
+    latest[slot] = read;
+    begunNanos[slot] = loop.passNanos();
+    read.sendFor(others);
+  }
+
+  private static int slotOf(Invocation read) {
+    return (int) Hashes.mix(31L * read.body().hashCode() + read.caller().getSubject().hashCode())
+        & (SLOTS - 1);
   }
 }

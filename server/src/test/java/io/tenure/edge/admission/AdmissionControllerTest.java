@@ -2,9 +2,11 @@ package io.tenure.edge.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
+import io.tenure.edge.Answerable;
 import io.tenure.edge.Client;
 import io.tenure.edge.Result;
 import io.tenure.edge.routing.Hint;
@@ -12,6 +14,7 @@ import io.tenure.flow.ByteBudget;
 import io.tenure.flow.Limiter;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Address;
+import io.tenure.wire.CallBody;
 import io.tenure.wire.Echo;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Reply;
@@ -64,7 +67,7 @@ class AdmissionControllerTest {
   @Test
   void onePassTakesInMoreAndMore_itSetsALimitBeforeAnyTick() {
     int taken = 0;
-    while (taken < 100_000 && admission.admit(hog, OBJECT, taken, _ -> {}) != null) {
+    while (taken < 100_000 && admit(hog, OBJECT, taken) != null) {
       loop.runFor(++taken % 100 == 0 ? 1 : 0);
     }
 
@@ -152,7 +155,8 @@ class AdmissionControllerTest {
 
   @Test
   void oneObjectIsFloodedDuringAFailover_itsCallsAreStillRefusedQuickly() {
-    admission.answered(OBJECT, 0, "host", Reply.newBuilder().setObjectPressure(900).build());
+    admission.answered(
+        callTo(OBJECT), 0, "host", Reply.newBuilder().setObjectPressure(900).build());
     admittedOf(1000, WITHOUT_OWNER);
 
     call("first", hog, OBJECT);
@@ -228,7 +232,7 @@ class AdmissionControllerTest {
   @Test
   void oneLoopOfAHostIsOverloaded_onlyItsObjectsAreHeldBack() {
     admission.answered(
-        OBJECT, 0, "host", Reply.newBuilder().setTenancy(7).setHostPressure(900).build());
+        callTo(OBJECT), 0, "host", Reply.newBuilder().setTenancy(7).setHostPressure(900).build());
 
     assertThat(admittedOf(100, OBJECT)).isLessThan(30);
     assertThat(admittedOf(100, ON_ANOTHER_LOOP)).isEqualTo(100);
@@ -261,7 +265,7 @@ class AdmissionControllerTest {
       loop.after(
           Duration.ofMillis(80).toNanos(),
           () -> {
-            admission.answered(OBJECT, servedStartNanos, "host", reply);
+            admission.answered(callTo(OBJECT), servedStartNanos, "host", reply);
             end.accept(null);
           });
     }
@@ -274,7 +278,7 @@ class AdmissionControllerTest {
   private void overloadTheLane() {
     passes(6, 300, 5000, 5000);
     Consumer<Result> end;
-    while ((end = admission.admit(new Client(), OBJECT, 0, _ -> {})) != null) {
+    while ((end = admit(new Client(), OBJECT, 0)) != null) {
       open.add(end);
       assertThat(open).hasSizeLessThan(2000);
     }
@@ -286,7 +290,7 @@ class AdmissionControllerTest {
   }
 
   private void call(String label, Client client, String object, String method) {
-    Consumer<Result> end = admission.admit(client, object, 0, _ -> {});
+    Consumer<Result> end = admit(client, object, 0);
     if (end != null) {
       admitted.add(label);
       open.add(end);
@@ -307,7 +311,7 @@ class AdmissionControllerTest {
   private int admittedOf(int calls, String object) {
     int count = 0;
     for (int i = 0; i < calls; i++) {
-      count += admission.admit(hog, object, 0, _ -> {}) == null ? 0 : 1;
+      count += admit(hog, object, 0) == null ? 0 : 1;
     }
     return count;
   }
@@ -328,5 +332,15 @@ class AdmissionControllerTest {
         new SplittableRandom(1),
         () -> Layout.NONE,
         new SimpleMeterRegistry());
+  }
+
+  private static CallBody callTo(String object) {
+    return CallBody.of(object, "method", "", ByteString.EMPTY);
+  }
+
+  /** Returns what ends the call, or null if there is no room for it. */
+  private Consumer<Result> admit(Client client, String object, int callsOpen) {
+    Answerable admitted = admission.admit(client, callTo(object), callsOpen, (_, _) -> {});
+    return admitted == null ? null : result -> admitted.answer(0, result);
   }
 }
