@@ -65,6 +65,8 @@ final class HostAdmission {
   /** For each shard, how long its commits queue, as it counts against the target. */
   private final Map<Integer, Long> commitDelayNanos = new HashMap<>();
 
+  private ClockId latestId;
+  private Deadline.SenderClock latestClock;
   private long mailboxLagNanos;
 
   /** The wait in the mailbox or the intake: of new work, and of any call. */
@@ -79,7 +81,7 @@ final class HostAdmission {
     this.subscriptions = shared.subscriptions();
     this.context = shared.context();
     this.overload = shared.overload();
-    this.limiter = shared.buffers().calls().newLimiter(MAX_CALLS);
+    this.limiter = shared.buffers().calls().newLoopLimiter(MAX_CALLS);
     this.pauses = new PauseDetector(context.nanoTime());
     this.starter = starter;
     this.intake = new FairIntake(context.loop(), overload, this::start);
@@ -118,11 +120,17 @@ final class HostAdmission {
 
   Deadline deadlineOf(Address edge, Call call, long nowNanos, long wallMillis) {
     Deadline deadline =
-        edgeClocks
-            .computeIfAbsent(
-                new ClockId(edge.node(), call.getClockId()), _ -> new Deadline.SenderClock())
-            .deadlineOf(call, nowNanos, pauses.observe(nowNanos));
+clockOf(edge.node(), call.getClockId()).deadlineOf(call, nowNanos, pauses.observe(nowNanos));
     return deadline.notAfter(MILLISECONDS.toNanos(millisUntilGivenUp(call, wallMillis)), nowNanos);
+  }
+
+  /** A lane's calls come together, so most have the clock of the one before. */
+  private Deadline.SenderClock clockOf(String node, int id) {
+    if (latestId == null || latestId.id() != id || !latestId.node().equals(node)) {
+      latestId = new ClockId(node, id);
+      latestClock = edgeClocks.computeIfAbsent(latestId, _ -> new Deadline.SenderClock());
+    }
+    return latestClock;
   }
 
   /** By the wall clocks, which may be wrong. A call that names no time is never given up. */
@@ -133,6 +141,7 @@ final class HostAdmission {
   }
 
   void linkLost(String node) {
+    latestId = null;
     edgeClocks.keySet().removeIf(clock -> clock.node().equals(node));
   }
 
@@ -169,6 +178,9 @@ final class HostAdmission {
 
   /** An honest call is little more than its arguments, but a forged one may be large anywhere. */
   private static long bytesOf(Call call) {
+    if (call.isPlain()) {
+      return call.recordBytes();
+    }
     int texts = call.getOrigin().getWaitingCount() + call.getOrigin().getReleasedAnswersCount();
     return call.recordBytes() + (long) texts * TEXT_OVERHEAD_BYTES;
   }

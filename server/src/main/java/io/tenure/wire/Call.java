@@ -128,7 +128,7 @@ public final class Call extends FlatMessage {
 
   @Override
   public int recordBytes() {
-    return FIXED_BYTES + body.size() + rare.getSerializedSize();
+    return FIXED_BYTES + body.size() + (isPlain() ? 0 : rare.getSerializedSize());
   }
 
   @Override

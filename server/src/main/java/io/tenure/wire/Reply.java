@@ -105,7 +105,7 @@ public final class Reply extends FlatMessage {
 
   @Override
   public int recordBytes() {
-    return FIXED_BYTES + value.size() + rare.getSerializedSize();
+    return FIXED_BYTES + value.size() + (isPlain() ? 0 : rare.getSerializedSize());
   }
 
   @Override

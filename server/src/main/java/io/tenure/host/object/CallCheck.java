@@ -1,5 +1,6 @@
 package io.tenure.host.object;
 
+import io.tenure.wire.ObjectOrigin;
 import io.tenure.cluster.Layout;
 import io.tenure.host.code.UnknownType;
 import io.tenure.host.reply.Replies;
@@ -28,13 +29,10 @@ public final class CallCheck {
     CallBody body = call.body();
     if (!Lengths.fits(body.text(), 0, body.methodAt())
         || !Lengths.fits(body.text(), body.keyAt(), body.text().length)
-        || !Lengths.fits(call.getOrigin().getObject())
-        || !Lengths.fits(call.getOrigin().getTransaction().getId().getRoot())) {
+        || (call.hasOrigin() && !fits(call.getOrigin()))) {
       return Replies.error(Status.BAD_REQUEST, "a name or a key is too long");
     }
-    if ((!call.getIsRivalTheMarker() && !fitsKey(call.getRivalKey(), call))
-        || !fitsKey(call.getMarkerKey(), call)
-        || !fitsKey(call.getTwinKey(), call)) {
+    if (!call.isPlain() && !doKeysFit(call)) {
       return Replies.error(Status.BAD_REQUEST, "the forms of the key do not belong together");
     }
     if (call.getShard() != 0 && !layout.isShard(call.getShard())) {
@@ -46,6 +44,16 @@ public final class CallCheck {
       return Reply.newBuilder().setStatus(Status.NOT_HERE);
     }
     return null;
+  }
+
+  private static boolean fits(ObjectOrigin origin) {
+    return Lengths.fits(origin.getObject()) && Lengths.fits(origin.getTransaction().getId().getRoot());
+  }
+
+  private static boolean doKeysFit(Call call) {
+    return (call.getIsRivalTheMarker() || fitsKey(call.getRivalKey(), call))
+        && fitsKey(call.getMarkerKey(), call)
+        && fitsKey(call.getTwinKey(), call);
   }
 
   /** Why this type may not run the call for its caller, or null if it may. */
