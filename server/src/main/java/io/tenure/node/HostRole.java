@@ -17,6 +17,7 @@ import io.tenure.host.ResultRouter;
 import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.loop.Loop;
+import io.tenure.loop.LoopPool;
 import io.tenure.net.Mailbox;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.CodeGate;
@@ -63,6 +64,7 @@ final class HostRole {
   HostRole(
       NodeOptions options,
       Wiring wiring,
+      LoopPool pool,
       LoadedCode code,
       DeployTrust trust,
       HeapMonitor heap,
@@ -78,11 +80,10 @@ final class HostRole {
     var laneBudgets = Budgets.ofHeap();
     var results = new ResultRouter(threads);
     var rollCall = new RollCall(threads);
-    loops = new HostLoops("host", threads);
+    loops = new HostLoops(pool, "host", threads);
     for (int i = 0; i < threads; i++) {
       int number = i;
       HostLoop loop = loops.get(number);
-      wiring.stalls.watch(loop);
       var memory = new MemoryBudget(() -> loopBytes, heap.crowding(), heap::turnsMustWait, buffers);
       Address laneAddress = Address.hostLane(options.id, number);
       // Its figures would pass for those of clients' calls, so they are kept nowhere.

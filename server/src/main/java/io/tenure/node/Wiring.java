@@ -9,7 +9,6 @@ import io.tenure.flow.NodeBudget;
 import io.tenure.loop.Loop;
 import io.tenure.net.Mailbox;
 import io.tenure.net.Transport;
-import io.tenure.stalls.StallRecorder;
 import io.tenure.telemetry.Tracing;
 import io.tenure.wire.Address;
 import io.tenure.wire.Formats;
@@ -27,7 +26,6 @@ final class Wiring {
   final NodeInfo self;
   final Transport transport;
   final MeterRegistry meters;
-  final StallRecorder stalls;
   final NodeBudget memory = new NodeBudget(Runtime.getRuntime().maxMemory());
   private final Tracing tracing;
 
@@ -35,17 +33,11 @@ final class Wiring {
   private volatile Layout layout = Layout.NONE;
   private volatile Layout servedLayout = Layout.NONE;
 
-  Wiring(
-      NodeInfo self,
-      Transport transport,
-      MeterRegistry meters,
-      Tracing tracing,
-      StallRecorder stalls) {
+  Wiring(NodeInfo self, Transport transport, MeterRegistry meters, Tracing tracing) {
     this.tracing = tracing;
     this.self = self;
     this.transport = transport;
     this.meters = meters;
-    this.stalls = stalls;
     memory.count(transport::queuedBytes);
     memory.count(mailboxes::heldBytes);
   }

@@ -8,8 +8,8 @@ import io.tenure.cluster.Layout;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.loop.Loop;
 import io.tenure.loop.ManualLoop;
-import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
+import io.tenure.runtime.TurnTask;
 import io.tenure.runtime.Turns;
 import io.tenure.wire.Batches;
 import io.tenure.wire.Call;
@@ -22,8 +22,6 @@ import io.tenure.wire.WakeUp;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class HostAdmissionTest {
@@ -74,15 +72,12 @@ class HostAdmissionTest {
 
   private final class NotingTurns implements Turns {
     @Override
-    public void run(String kind, Supplier<Outcome> code, Consumer<Outcome> then, Runnable lost) {
-      loop.execute(() -> then.accept(refusesTurns ? REFUSED : code.get()));
-    }
-
-    @Override
-    public void run(
-        String kind, Ticket ticket, Supplier<Outcome> code, Consumer<Outcome> then, Runnable lost) {
-      tickets.add(ticket);
-      run(kind, code, then, lost);
+    public void run(TurnTask task) {
+      tickets.add(task.ticket());
+      loop.execute(
+          () ->
+              task.finished(
+                  refusesTurns ? REFUSED : task.run(loop.nanoTime()), 0, loop.nanoTime()));
     }
   }
 

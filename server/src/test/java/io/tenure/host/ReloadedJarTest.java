@@ -8,6 +8,7 @@ import io.tenure.api.ReadOnly;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.loop.ManualLoop;
 import io.tenure.runtime.Application;
+import io.tenure.runtime.Turns;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallerInfo;
 import io.tenure.wire.Reply;
@@ -51,7 +52,7 @@ class ReloadedJarTest {
   private final StubbedHost host =
       new StubbedHost(
           loop,
-          (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get())),
+          Turns.unwatchedOn(loop),
           IdleRelease.after(Duration.ofMinutes(10)),
           1L << 30,
           replies::add);

@@ -8,6 +8,7 @@ import io.tenure.api.DurableObject;
 import io.tenure.host.StubbedHost;
 import io.tenure.loop.ManualLoop;
 import io.tenure.runtime.Application;
+import io.tenure.runtime.Turns;
 import io.tenure.wire.Call;
 import io.tenure.wire.Contested;
 import io.tenure.wire.Status;
@@ -35,7 +36,7 @@ class LaterLoadsTest {
   private final StubbedHost host =
       new StubbedHost(
           loop,
-          (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get())),
+          Turns.unwatchedOn(loop),
           IdleRelease.after(Duration.ofHours(1)),
           1 << 30,
           reply -> replies.add(reply.getStatus()));

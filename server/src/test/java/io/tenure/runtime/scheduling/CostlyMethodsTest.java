@@ -6,6 +6,7 @@ import io.tenure.loop.ManualLoop;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TestObject;
 import io.tenure.runtime.Ticket;
+import io.tenure.runtime.TurnTask;
 import io.tenure.runtime.Turns;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -154,7 +155,8 @@ class CostlyMethodsTest {
 
   @Test
   void aCheapMethodMeetsOnePause_itsTurnsStillRunAtOnce() {
-    var turn = new TurnExecution("unlucky", Ticket.PLAIN, () -> DONE, _ -> {}, () -> {});
+    var turn =
+        new TurnExecution(TurnTask.of("unlucky", Ticket.PLAIN, () -> DONE, _ -> {}, () -> {}));
     costly.ran(turn, 3000 * MILLI);
 
     assertThat(costly.defer(turn)).isFalse();
@@ -202,7 +204,7 @@ class CostlyMethodsTest {
   }
 
   private void submit(String kind, Ticket ticket, int millis, Consumer<Outcome> finished) {
-    var turn = new TurnExecution(kind, ticket, () -> DONE, finished, () -> {});
+    var turn = new TurnExecution(TurnTask.of(kind, ticket, () -> DONE, finished, () -> {}));
     millisOfTurns.put(turn, millis);
     loop.execute(
         () -> {
@@ -212,11 +214,10 @@ class CostlyMethodsTest {
         });
   }
 
-  private boolean run(TurnExecution turn) {
+  private void run(TurnExecution turn) {
     int millis = millisOfTurns.remove(turn);
     loop.standStill(millis);
     costly.ran(turn, millis * MILLI);
-    turn.finish(DONE);
-    return true;
+    turn.finish(DONE, millis * MILLI, loop.nanoTime());
   }
 }
