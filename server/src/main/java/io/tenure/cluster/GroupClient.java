@@ -217,13 +217,11 @@ public final class GroupClient {
   }
 
   private Optional<String> nearestReplica(int group) {
-    Layout layout = context.layout();
-    // Learners win a tie, since one stands beside a member only if that is silent or still empty.
-    List<String> replicas = new ArrayList<>(layout.group(group).getLearnersList());
-    replicas.addAll(layout.group(group).getMembersList());
-    return layout.nearestFirst(context.self().getRegion(), replicas).stream()
-        .filter(replica -> !silentSinceNanos.containsKey(replica))
-        .findFirst()
-        .or(() -> leaders.guess(group));
+    for (String replica : context.layout().replicasNearest(context.self().getRegion(), group)) {
+      if (!silentSinceNanos.containsKey(replica)) {
+        return Optional.of(replica);
+      }
+    }
+    return leaders.guess(group);
   }
 }

@@ -36,6 +36,8 @@ public final class Layout {
   public static final int MAP_GROUP = 0;
   public static final int UNKNOWN_DISTANCE = Integer.MAX_VALUE;
 
+  private record GroupFromRegion(int group, String region) {}
+
   private final ClusterMap map;
   private final Timeouts timeouts;
   private final GeneratedNames generatedNames;
@@ -47,6 +49,7 @@ public final class Layout {
   private final ShareRoutes shareRoutes;
   private final List<Group> partitions = new ArrayList<>();
   private final Map<Integer, Crew> crews = new ConcurrentHashMap<>();
+  private final Map<GroupFromRegion, List<String>> replicaOrders = new ConcurrentHashMap<>();
   private final NavigableMap<String, List<NodeInfo>> nodesByRegion = new TreeMap<>();
 
   public Layout(ClusterMap map) {
@@ -289,6 +292,17 @@ public final class Layout {
     return comparing((String region) -> !region.equals(shard.getHome()))
         .thenComparing(region -> !region.equals(shard.getRefuge()))
         .thenComparingInt(region -> roundTripMillis(shard.getHome(), region));
+  }
+
+  /** Learners win a tie, since one stands beside a member only if that is silent or still empty. */
+  public List<String> replicasNearest(String region, int group) {
+    return replicaOrders.computeIfAbsent(
+        new GroupFromRegion(group, region),
+        _ -> {
+          List<String> replicas = new ArrayList<>(group(group).getLearnersList());
+          replicas.addAll(group(group).getMembersList());
+          return nearestFirst(region, replicas);
+        });
   }
 
   public List<String> nearestFirst(String region, List<String> candidates) {

@@ -29,13 +29,13 @@ final class HintTable {
   private long[] numbers;
   private int size;
 
-  /** Null until the table has been full. Readers race to write it, and may lose a count. */
+  /** Null while the array may grow. Readers race to write it, and may lose a count. */
   private byte[] uses;
 
   HintTable(int mostHints, HostNumbers hosts) {
     this.mostHints = mostHints;
     this.hosts = hosts;
-    this.numbers = new long[Math.min(FIRST_PLACES, 2 * mostHints) * WIDTH];
+    use(new long[Math.min(FIRST_PLACES, 2 * mostHints) * WIDTH]);
   }
 
   /** Returns null if there is none. Without the lock, the answer counts only if it is validated. */
@@ -86,7 +86,6 @@ final class HintTable {
 
   private void makeRoomFor(long key) {
     if (size == mostHints) {
-      uses = uses != null ? uses : new byte[numbers.length / WIDTH];
       free(leastUsedNear(key));
     } else if (size == numbers.length / WIDTH / 2) {
       grow();
@@ -135,7 +134,12 @@ final class HintTable {
         System.arraycopy(numbers, from, larger, placeOf(larger, numbers[from + KEY]), WIDTH);
       }
     }
-    numbers = larger;
+    use(larger);
+  }
+
+  private void use(long[] array) {
+    numbers = array;
+    uses = array.length == 2 * mostHints * WIDTH ? new byte[2 * mostHints] : null;
   }
 
   private static int homeOf(long[] numbers, long key) {
