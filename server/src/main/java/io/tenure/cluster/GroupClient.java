@@ -5,7 +5,6 @@ import io.tenure.wire.Answer;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Question;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

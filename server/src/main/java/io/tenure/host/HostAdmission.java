@@ -120,7 +120,8 @@ final class HostAdmission {
 
   Deadline deadlineOf(Address edge, Call call, long nowNanos, long wallMillis) {
     Deadline deadline =
-clockOf(edge.node(), call.getClockId()).deadlineOf(call, nowNanos, pauses.observe(nowNanos));
+        clockOf(edge.node(), call.getClockId())
+            .deadlineOf(call, nowNanos, pauses.observe(nowNanos));
     return deadline.notAfter(MILLISECONDS.toNanos(millisUntilGivenUp(call, wallMillis)), nowNanos);
   }
 

@@ -1,11 +1,11 @@
 package io.tenure.edge.rooms;
 
-import io.tenure.edge.Result;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.cluster.GroupClient;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
+import io.tenure.edge.Result;
 import io.tenure.edge.Subscriber;
 import io.tenure.edge.routing.Hint;
 import io.tenure.edge.routing.RoutedCall;

@@ -92,7 +92,9 @@ final class HintTable {
     }
   }
 
-  /** The first candidate ages, so a hint that is in use outlasts a flood of names that come once. */
+  /**
+   * The first candidate ages, so a hint that is in use outlasts a flood of names that come once.
+   */
   private int leastUsedNear(long key) {
     int least = -1;
     int at = homeOf(numbers, key);

@@ -29,8 +29,7 @@ public final class Hints {
   /** Each hint takes 66 bytes of a full cache. Clients must not know the salt. */
   public Hints(long capacity, long salt) {
     this.salt = salt;
-    int count =
-        Integer.highestOneBit(Math.clamp(capacity / LEAST_HINTS_PER_TABLE, 1, MOST_TABLES));
+    int count = Integer.highestOneBit(Math.clamp(capacity / LEAST_HINTS_PER_TABLE, 1, MOST_TABLES));
     var hosts = new HostNumbers();
     tables = new HintTable[count];
     Arrays.setAll(tables, _ -> new HintTable(Math.toIntExact(capacity / count), hosts));

@@ -1,6 +1,5 @@
 package io.tenure.host.object;
 
-import io.tenure.wire.ObjectOrigin;
 import io.tenure.cluster.Layout;
 import io.tenure.host.code.UnknownType;
 import io.tenure.host.reply.Replies;
@@ -13,6 +12,7 @@ import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Lengths;
 import io.tenure.wire.Methods;
+import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.RegistryCalls;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
@@ -47,7 +47,8 @@ public final class CallCheck {
   }
 
   private static boolean fits(ObjectOrigin origin) {
-    return Lengths.fits(origin.getObject()) && Lengths.fits(origin.getTransaction().getId().getRoot());
+    return Lengths.fits(origin.getObject())
+        && Lengths.fits(origin.getTransaction().getId().getRoot());
   }
 
   private static boolean doKeysFit(Call call) {
