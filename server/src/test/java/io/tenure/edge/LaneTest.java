@@ -1,5 +1,6 @@
 package io.tenure.edge;
 
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -114,6 +115,64 @@ class LaneTest {
         .containsOnly(calls().getFirst().getKey())
         .doesNotContain("");
     assertThat(results).singleElement().matches(Result::mayHaveApplied);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1500, 2", "true, 100, 2", "true, 1500, 1"})
+  void aFailoverEnds_aCallIsNotResentIfItsClientHasWaitedAndGone(
+      boolean isGone, int waitedMillis, int attempts) {
+    hints.learn(hints.keyOf(OBJECT), new Hint(SHARD, "one", 1, 1));
+    postFor(isGone);
+    lane.linkLost("one");
+    loop.runFor(waitedMillis);
+    List.of("two", "three").forEach(it -> lane.receive(Address.host(it), Ping.getDefaultInstance()));
+
+    hearRoster(Roster.newBuilder().setLastTenancy(1));
+
+    assertThat(calls()).hasSize(attempts);
+    assertThat(results).hasSize(2 - attempts).allMatch(Result::mayHaveApplied);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 3", "true, 2"})
+  void aPlaceBecomesFree_aWaitingCallTakesItUnlessItsClientHasGone(boolean isGone, int attempts) {
+    overloadTheObjectAndFillItsLimit();
+    postFor(isGone);
+
+    reply(calls().getLast().getId(), Reply.newBuilder().setStatus(Status.OK).setObjectPressure(100));
+
+    assertThat(calls()).hasSize(attempts);
+  }
+
+  @Test
+  void anotherHostAnswersAnAttempt_theCallGoesOnWaiting() {
+    write();
+    Reply forged = Reply.newBuilder().setId(calls().getLast().getId()).setStatus(Status.OK).build();
+
+    lane.receive(Address.host("two"), forged);
+
+    assertThat(results).isEmpty();
+  }
+
+  @Test
+  void moreKindsOfReadAreOutThanTheLaneRemembers_eachReaderGetsItsOwnObjectsAnswer() {
+    Map<String, String> wrong = new HashMap<>();
+    for (int i = 0; i < 9000; i++) {
+      String object = "chat/" + i / 3;
+      hints.learn(hints.keyOf(object), new Hint(SHARD, "one", 1, 1));
+      var read = new Invocation(object, "read", ByteString.EMPTY, true, "", "", false);
+      wrong.put("reader " + i, "no answer");
+      String reader = "reader " + i;
+      lane.call(new Client(), read, result -> wrong.compute(reader, (_, _) -> result.value().toStringUtf8().equals(object) ? null : "another's"));
+    }
+    loop.runFor(10);
+
+    assertThat(calls()).hasSize(6000);
+    for (Call call : calls()) {
+      Reply.Builder reply = Reply.newBuilder().setId(call.getId()).setStatus(Status.OK);
+      lane.receive(Address.host("one"), reply.setValue(ByteString.copyFromUtf8(call.getObject())).build());
+    }
+    assertThat(wrong).isEmpty();
   }
 
   @Test
@@ -321,6 +380,23 @@ class LaneTest {
     hints.learn(hints.keyOf(object), hint);
     var post = new Invocation(object, "post", ByteString.EMPTY, false, "", "", false);
     lane.call(new Client(), post, results::add);
+  }
+
+  private void postFor(boolean isGone) {
+    var client =
+        new Answerable() {
+          @Override
+          public void answer(long tag, Result result) {
+            results.add(result);
+          }
+
+          @Override
+          public boolean isGone() {
+            return isGone;
+          }
+        };
+    var post = new Invocation(OBJECT, "post", ByteString.EMPTY, false, "", "", false);
+    lane.call(new Client(), post, client, 0);
   }
 
   private void overloadTheObjectAndFillItsLimit() {
