@@ -9,7 +9,7 @@ public interface Answerable {
   /** The tag is the one that came with the call. */
   void answer(long tag, Result result);
 
-  /** Whether nobody waits for an answer any more, so that a call which has not begun need not. */
+  /** Whether the client seems to have gone. It may only have closed its half of the connection, so this refuses only a call that has had to wait for admission, and the refusal is still sent. */
   default boolean isGone() {
     return false;
   }

@@ -115,23 +115,39 @@ public final class CallBody {
 
   public String object() {
     String made = object;
-    return made != null ? made : (object = textBetween(0, methodAt));
+    if (made == null) {
+      made = textBetween(0, methodAt);
+      object = made;
+    }
+    return made;
   }
 
   public String method() {
     String made = method;
-    return made != null ? made : (method = textBetween(methodAt, keyAt));
+    if (made == null) {
+      made = textBetween(methodAt, keyAt);
+      method = made;
+    }
+    return made;
   }
 
   public String key() {
     String made = key;
-    return made != null ? made : (key = textBetween(keyAt, text.length));
+    if (made == null) {
+      made = textBetween(keyAt, text.length);
+      key = made;
+    }
+    return made;
   }
 
   /** The marker that any caller leaves under this key. See {@link CallerKeys}. */
   String marker() {
     String made = marker;
-    return made != null ? made : (marker = CallerKeys.scoped("", key()));
+    if (made == null) {
+      made = CallerKeys.scoped("", key());
+      marker = made;
+    }
+    return made;
   }
 
   private String textBetween(int from, int to) {

@@ -1,6 +1,5 @@
 package io.tenure.edge;
 
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -28,6 +27,7 @@ import io.tenure.wire.Roster;
 import io.tenure.wire.Status;
 import io.tenure.wire.Unsubscribe;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -117,20 +117,20 @@ class LaneTest {
     assertThat(results).singleElement().matches(Result::mayHaveApplied);
   }
 
-  @ParameterizedTest
-  @CsvSource({"false, 1500, 2", "true, 100, 2", "true, 1500, 1"})
-  void aFailoverEnds_aCallIsNotResentIfItsClientHasWaitedAndGone(
-      boolean isGone, int waitedMillis, int attempts) {
+  /** It may only have closed its half of the connection. */
+  @Test
+  void withoutOverload_aClientThatSeemsGoneIsServedThroughAFailover() {
     hints.learn(hints.keyOf(OBJECT), new Hint(SHARD, "one", 1, 1));
-    postFor(isGone);
+    postFor(/* isGone= */ true);
     lane.linkLost("one");
-    loop.runFor(waitedMillis);
+    loop.runFor(1500);
     List.of("two", "three").forEach(it -> lane.receive(Address.host(it), Ping.getDefaultInstance()));
-
     hearRoster(Roster.newBuilder().setLastTenancy(1));
 
-    assertThat(calls()).hasSize(attempts);
-    assertThat(results).hasSize(2 - attempts).allMatch(Result::mayHaveApplied);
+    Reply served = Reply.newBuilder().setId(calls().getLast().getId()).setStatus(Status.OK).build();
+    List.of("two", "three").forEach(heir -> lane.receive(Address.host(heir), served));
+
+    assertThat(results).map(Result::code).containsExactly(Code.OK);
   }
 
   @ParameterizedTest
@@ -139,9 +139,11 @@ class LaneTest {
     overloadTheObjectAndFillItsLimit();
     postFor(isGone);
 
-    reply(calls().getLast().getId(), Reply.newBuilder().setStatus(Status.OK).setObjectPressure(100));
+    reply(
+        calls().getLast().getId(), Reply.newBuilder().setStatus(Status.OK).setObjectPressure(100));
 
     assertThat(calls()).hasSize(attempts);
+    assertThat(results.contains(Result.SHED)).isEqualTo(isGone);
   }
 
   @Test
@@ -163,14 +165,21 @@ class LaneTest {
       var read = new Invocation(object, "read", ByteString.EMPTY, true, "", "", false);
       wrong.put("reader " + i, "no answer");
       String reader = "reader " + i;
-      lane.call(new Client(), read, result -> wrong.compute(reader, (_, _) -> result.value().toStringUtf8().equals(object) ? null : "another's"));
+      lane.call(
+          new Client(),
+          read,
+          result ->
+              wrong.compute(
+                  reader,
+                  (_, _) -> result.value().toStringUtf8().equals(object) ? null : "another's"));
     }
     loop.runFor(10);
 
     assertThat(calls()).hasSize(6000);
     for (Call call : calls()) {
       Reply.Builder reply = Reply.newBuilder().setId(call.getId()).setStatus(Status.OK);
-      lane.receive(Address.host("one"), reply.setValue(ByteString.copyFromUtf8(call.getObject())).build());
+      lane.receive(
+          Address.host("one"), reply.setValue(ByteString.copyFromUtf8(call.getObject())).build());
     }
     assertThat(wrong).isEmpty();
   }

@@ -35,11 +35,6 @@ public final class ClientCall extends RoutedCall {
   }
 
   @Override
-  protected boolean isAbandoned() {
-    return sharers.isEmpty() && to.isGone();
-  }
-
-  @Override
   protected void arrived(Result result, Reply reply) {
     router.gets.release(this);
     to.answer(tag, result);

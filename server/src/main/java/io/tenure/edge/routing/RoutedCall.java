@@ -24,9 +24,6 @@ public abstract class RoutedCall extends PendingCall {
   private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(20).toNanos();
   private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(400).toNanos();
 
-  /** A client that hangs up at once may still mean its call to run. */
-  private static final long LEAST_PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
-
   /** That of its object's name among the {@link Hints}. */
   private final long hintKey;
 
@@ -81,11 +78,6 @@ public abstract class RoutedCall extends PendingCall {
     return false;
   }
 
-  /** Whether nobody waits for the answer any more. */
-  protected boolean isAbandoned() {
-    return false;
-  }
-
   /** Hears of each redirect to a host that this edge cannot reach. */
   protected void holderIsCutOff(Hint holder) {}
 
@@ -114,10 +106,6 @@ public abstract class RoutedCall extends PendingCall {
 
   final void route() {
     if (isFinished()) {
-      return;
-    }
-    if (router.context.loop().passNanos() - startedNanos > LEAST_PATIENCE_NANOS && isAbandoned()) {
-      fail(Code.UNAVAILABLE, "the client has gone");
       return;
     }
     Hint hint = router.hints.of(hintKey);
