@@ -10,6 +10,7 @@ import io.tenure.host.calls.KeptAnswers;
 import io.tenure.host.code.CodeSource;
 import io.tenure.host.lease.ClaimPolicy;
 import io.tenure.host.lease.IdleRelease;
+import io.tenure.host.lease.Starvation;
 import io.tenure.host.object.Activation;
 import io.tenure.host.object.Activations;
 import io.tenure.host.object.CallCheck;
@@ -230,6 +231,22 @@ public final class Host implements Receiver {
     }
   }
 
+  /** To be called on the host's loop, with each change. */
+  public void setStarvation(Starvation.State state) {
+    shared.claimPolicy().setStarvation(state);
+    if (state == Starvation.State.STANDING_ASIDE) {
+      residences.values().forEach(ShardClient::abandonObjects);
+    }
+  }
+
+  private Ping answerToPing() {
+    boolean isUnfit =
+        shared.claimPolicy().declines()
+            || shared.claimPolicy().starvation() != Starvation.State.WELL
+            || admission.isStopping();
+    return Ping.newBuilder().setIsUnfit(isUnfit).setIsFull(shared.isFull()).build();
+  }
+
   /** Whether it has lacked the cluster's code for a while. Call it on the host's loop. */
   public boolean lacksCode() {
     return shared.fence().isStuck();
@@ -337,7 +354,7 @@ public final class Host implements Receiver {
               .subscriptions()
               .pace(new Subscriptions.Id(from, pace.getSubscription()), pace.getEventsPerSecond());
       case Echo echo -> admission.lag.returned(echo);
-      case Ping ping when !isStarting -> context.outbox().send(from, ping);
+      case Ping _ when !isStarting -> context.outbox().send(from, answerToPing());
       default -> {}
     }
   }

@@ -29,12 +29,22 @@ import java.util.regex.Pattern;
  * since Linux 6.12 one that asks for a long slice is interrupted by any with a shorter one. Their
  * share of the CPU stays as it is, so an overloaded node still collects and flushes in time.
  *
+ * <p>Only the optimising compiler gets a smaller share. It has most to do just after a start or a
+ * loss, when calls need every core. It still runs at full speed on a core that is idle, and on a
+ * full node its share is enough to finish. See journal/compiling-beside-calls.md.
+ *
  * <p>The JVM and RocksDB start most of these threads, so they are found by name. See
  * journal/the-tail-at-peak.md.
  */
 final class BackgroundThreads {
   private static final Pattern NAMES =
       Pattern.compile("\\d+ \\((ZWorker|C[12] Compiler|table-writer|rocksdb:high|heap-pages)");
+  private static final String OPTIMISER = "(C2 Compiler";
+
+  /** Such a thread gets a tenth of what another gets on the same core. */
+  static final int OPTIMISER_NICENESS = 10;
+
+  private static final int MOST_NICENESS = 19;
   private static final File TASKS = new File("/proc/self/task");
   private static final Duration LOOK_INTERVAL = Duration.ofSeconds(2);
   private static final Duration SLICE = Duration.ofMillis(5);
@@ -54,7 +64,7 @@ final class BackgroundThreads {
   private static final int SLICE_AT = 24;
 
   // The fields of a thread's stat file, counted from the one after its name.
-  private static final int NICENESS_FIELD = 16;
+  static final int NICENESS_FIELD = 16;
   static final int POLICY_FIELD = 38;
 
   private final MethodHandle systemCall =
@@ -91,7 +101,8 @@ final class BackgroundThreads {
     try {
       String stat = Files.readString(TASKS.toPath().resolve(id, "stat"), ISO_8859_1);
       if (NAMES.matcher(stat).lookingAt() && field(stat, POLICY_FIELD) == SCHED_OTHER) {
-        giveWay(Long.parseLong(id), field(stat, NICENESS_FIELD));
+        int added = stat.contains(OPTIMISER) ? OPTIMISER_NICENESS : 0;
+        giveWay(Long.parseLong(id), Math.min(field(stat, NICENESS_FIELD) + added, MOST_NICENESS));
       }
     } catch (IOException _) {
       // The thread has ended.

@@ -19,7 +19,7 @@ final class HeapGoal {
   /** While the heap grows, one in so many allocated bytes lands in new memory. */
   private static final int BYTES_PER_NEW_BYTE = 8;
 
-  private static final long SMALLEST_BYTES = 256 << 20;
+  private static final long SMALLEST_BYTES = 96 << 20;
 
   /** Each second. Slow, because memory that was given back is dear to get again. */
   private static final double FORGETTING = 0.998;

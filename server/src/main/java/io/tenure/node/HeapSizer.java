@@ -21,6 +21,11 @@ import java.util.function.LongSupplier;
 final class HeapSizer {
   private static final String SOFT_LIMIT = "SoftMaxHeapSize";
   private static final long MOST_MARGIN_BYTES = 512 << 20;
+
+  // Loading classes and opening replicas makes this much garbage, which says nothing of the load.
+  private static final int START_SECONDS = 15;
+  private static final long START_BYTES_PER_SECOND = 64 << 20;
+
   private static final Set<VMOption.Origin> NOT_CHOSEN =
       Set.of(VMOption.Origin.DEFAULT, VMOption.Origin.ERGONOMIC);
 
@@ -49,14 +54,15 @@ final class HeapSizer {
     pages.ifPresentOrElse(it -> it.expect(reserveBytes), () -> HeapReserve.touch(reserveBytes));
     var goal =
         new HeapGoal(Math.max(reserveBytes, bytesOf("InitialHeapSize")), HeapMonitor.CROWDED_BYTES);
-    while (true) {
+    for (long seconds = 0; ; seconds++) {
       long allocatedBefore = threads.getTotalThreadAllocatedBytes();
       long refusedBefore = refusedCalls.getAsLong();
       LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+      long allocatedBytes = threads.getTotalThreadAllocatedBytes() - allocatedBefore;
+      long startBytes = seconds < START_SECONDS ? START_BYTES_PER_SECOND : 0;
       var second =
           new HeapGoal.Second(
-              threads.getTotalThreadAllocatedBytes() - allocatedBefore,
-              refusedCalls.getAsLong() > refusedBefore);
+              Math.max(0, allocatedBytes - startBytes), refusedCalls.getAsLong() > refusedBefore);
       long goalBytes = goal.after(second, heap.liveBytes(), Runtime.getRuntime().totalMemory());
       jvm.setVMOption(SOFT_LIMIT, Long.toString(goalBytes));
       // The collector goes beyond the goal when garbage comes faster than it had foreseen.

@@ -14,6 +14,7 @@ import io.tenure.edge.routing.Hints;
 import io.tenure.host.Host;
 import io.tenure.host.HostDispatcher;
 import io.tenure.host.ResultRouter;
+import io.tenure.host.lease.Starvation;
 import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.loop.Loop;
@@ -54,11 +55,12 @@ final class HostRole {
   private final LoadedCode code;
   private final HostLoops loops;
   private final CodeRepair repair;
-  private final Starvation starvation = new Starvation();
   private final List<Running> running = new ArrayList<>();
 
   /** It runs on the first loop, and serves all of them. */
   private CodeFollower follower;
+
+  private volatile Starvation.State starvation = Starvation.State.WELL;
 
   HostRole(
       NodeOptions options,
@@ -143,7 +145,7 @@ final class HostRole {
       it.loop()
           .every(
               Duration.ofMillis(250),
-              () -> it.host().standAside(impairment().isPresent() || it.host().lacksCode()));
+              () -> it.host().standAside(repair.impairment().isPresent() || it.host().lacksCode()));
     }
     wiring.transport.register(
         address, new HostDispatcher(running.stream().map(Running::mailbox).toList(), results));
@@ -161,12 +163,30 @@ final class HostRole {
 
   /** This is no obstacle: the node goes on serving, and all nodes may be impaired at once. */
   Optional<String> impairment() {
-    return repair.impairment().or(starvation::complaint);
+    return repair
+        .impairment()
+        .or(
+            () ->
+                switch (starvation) {
+                  case WELL -> Optional.empty();
+                  case STARVED -> Optional.of("this host gets almost no CPU");
+                  case STANDING_ASIDE ->
+                      Optional.of(
+                          "this host gets almost no CPU, so it leaves its objects to other hosts");
+                });
   }
 
-  /** The loop must keep its thread. The host's own loops do not, least of all when they starve. */
-  void watchForStarvationOn(Loop loop) {
-    loop.every(Duration.ofSeconds(1), starvation::look);
+  /** The loop must run no object code, whose slowness says nothing about the machine. */
+  void watchForStarvation(Wiring wiring, Loop loop) {
+    wiring.start(
+        Address.starvation(wiring.self.getId()),
+        loop,
+        context -> new Starvation(context, new CoreProbe(loop), this::starvationChanged));
+  }
+
+  private void starvationChanged(Starvation.State state) {
+    starvation = state;
+    running.forEach(it -> it.loop().execute(() -> it.host().setStarvation(state)));
   }
 
   /** Begins to give up every object. The result says whether that is done. */

@@ -19,34 +19,35 @@ import io.tenure.security.certificates.CertCommand;
 import io.tenure.security.tokens.TokenCommand;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.RunLast;
 
-@Command(
-    name = "tenure",
-    subcommands = {
-      DevCommand.class,
-      NodeCommand.class,
-      InitCommand.class,
-      ClusterIdCommand.class,
-      StatusCommand.class,
-      DeployCommand.class,
-      DrainCommand.class,
-      RemoveCommand.class,
-      MoveSharesCommand.class,
-      VouchCommand.class,
-      DeadLettersCommand.class,
-      SqlCommand.class,
-      LogsCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      CheckValuesCommand.class,
-      CertCommand.class,
-      TokenCommand.class
-    })
+@Command(name = "tenure")
 public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DevCommand.class,
+          NodeCommand.class,
+          InitCommand.class,
+          ClusterIdCommand.class,
+          StatusCommand.class,
+          DeployCommand.class,
+          DrainCommand.class,
+          RemoveCommand.class,
+          MoveSharesCommand.class,
+          VouchCommand.class,
+          DeadLettersCommand.class,
+          SqlCommand.class,
+          LogsCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          CheckValuesCommand.class,
+          CertCommand.class,
+          TokenCommand.class);
+
   final boolean ownsProcess;
 
   private Main(boolean ownsProcess) {
@@ -68,6 +69,9 @@ public final class Main {
     if (args.length > 0 && args[0].equals("node")) {
       Signals.ignoreHangUp();
       EarlyStop.enable();
+      if (ownsProcess) {
+        BackgroundThreads.start();
+      }
     }
     int exitCode;
     try {
@@ -86,6 +90,18 @@ public final class Main {
     return new RunLast().execute(parsed);
   }
 
+  /** Reading every command's options would take a tenth of a node's start. */
+  private CommandLine commandsFor(String[] args) {
+    String first = args.length > 0 ? args[0] : "";
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(it -> it.getAnnotation(Command.class).name().equals(first))
+            .toList();
+    var commands = new CommandLine(this);
+    (named.isEmpty() ? COMMANDS : named).forEach(commands::addSubcommand);
+    return commands;
+  }
+
   private int run(String[] args) {
     // The JVM has put U+FFFD for bytes that it could not decode, so two names could have become
     // one.
@@ -95,7 +111,7 @@ public final class Main {
       return CommandLine.ExitCode.USAGE;
     }
     var commands =
-        new CommandLine(this)
+        commandsFor(args)
             .registerConverter(Duration.class, Durations::parse)
             .registerConverter(IdleRelease.class, Durations::parseIdleRelease)
             .setCaseInsensitiveEnumValuesAllowed(true)

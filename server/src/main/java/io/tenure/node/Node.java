@@ -183,7 +183,7 @@ final class Node implements NodeControls {
     NettyLoop.of(sockets.links).every(WARMING_INTERVAL, wiring::warmStandbyLinks);
     NettyLoop.of(sockets.links).every(CATCH_UP_INTERVAL, this::watchCatchUp);
     host.ifPresent(role -> role.watchWarmUp(warmUp::isCold));
-    host.ifPresent(role -> role.watchForStarvationOn(NettyLoop.of(sockets.links)));
+    host.ifPresent(role -> role.watchForStarvation(wiring, NettyLoop.of(sockets.links)));
     warmUp.start(this::areReplicasStarting, this::callsSoFar);
     log.info("{} runs in region {} as {}", options.id, options.region, wiring.self.getRolesList());
     // A removed edge may still have clients. A twin must not say another word.

@@ -32,7 +32,6 @@ final class SocketLoops {
           Epoll.unavailabilityCause().toString());
     }
     CpuLoad.watch();
-    BackgroundThreads.start();
     httpThreads = options.has(Role.EDGE) ? options.edge.threads(options.cores) : 1;
     int hostThreads = options.has(Role.HOST) ? options.host.threads(options.cores) : 0;
     serving = HostLoops.newPool("serve", httpThreads + hostThreads);

@@ -11,6 +11,7 @@ public record Address(String node, int mailbox) {
   private static final int DEPLOY_RELAY = 11;
   private static final int BACKUP_RELAY = 12;
   private static final int DEATH_NEWS = 14;
+  private static final int STARVATION = 15;
   private static final int FIRST_EDGE_LANE = 16;
   private static final int FIRST_HOST_LANE = 512;
   private static final int FIRST_GROUP = 1024;
@@ -57,6 +58,11 @@ public record Address(String node, int mailbox) {
   /** The part of a host that hears of other hosts' deaths. */
   public static Address deathNews(String node) {
     return new Address(node, DEATH_NEWS);
+  }
+
+  /** The part of a host that asks others whether they could take its objects. */
+  public static Address starvation(String node) {
+    return new Address(node, STARVATION);
   }
 
   public static Address edgeLane(String node, int lane) {

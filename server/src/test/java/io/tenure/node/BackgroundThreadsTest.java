@@ -28,12 +28,31 @@ class BackgroundThreadsTest {
     }
   }
 
+  @Test
+  void onlyTheOptimisingCompiler_getsASmallerShare() throws Exception {
+    try (ExecutorService optimiser = threadNamed("C2 CompilerThread9");
+        ExecutorService quick = threadNamed("C1 CompilerThread9")) {
+      int usual = fieldOf(optimiser, BackgroundThreads.NICENESS_FIELD);
+      assertThat(fieldOf(quick, BackgroundThreads.NICENESS_FIELD)).isEqualTo(usual);
+
+      new BackgroundThreads().classifyNewThreads();
+
+      assertThat(fieldOf(optimiser, BackgroundThreads.NICENESS_FIELD))
+          .isEqualTo(Math.min(usual + BackgroundThreads.OPTIMISER_NICENESS, 19));
+      assertThat(fieldOf(quick, BackgroundThreads.NICENESS_FIELD)).isEqualTo(usual);
+    }
+  }
+
   private static ExecutorService threadNamed(String name) {
     return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).factory());
   }
 
   private static int policyOf(ExecutorService thread) throws Exception {
+    return fieldOf(thread, BackgroundThreads.POLICY_FIELD);
+  }
+
+  private static int fieldOf(ExecutorService thread, int field) throws Exception {
     String stat = thread.submit(() -> Files.readString(Path.of("/proc/thread-self/stat"))).get();
-    return BackgroundThreads.field(stat, BackgroundThreads.POLICY_FIELD);
+    return BackgroundThreads.field(stat, field);
   }
 }

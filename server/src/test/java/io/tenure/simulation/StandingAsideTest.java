@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.host.Host;
 import io.tenure.host.HostDispatcher;
+import io.tenure.host.lease.Starvation;
 import io.tenure.wire.Address;
 import java.time.Duration;
 import java.util.HashSet;
@@ -50,6 +51,29 @@ class StandingAsideTest {
         .filteredOn(attempt -> attempt.object.startsWith("tape/again"))
         .hasSize(80)
         .allMatch(attempt -> attempt.result.owner().equals(rightfulOwnerOf(attempt.object)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void starvedHostStandsAsideUnderWrites_noneIsLostAndItsObjectsReturnLater(long seed) {
+    world = new World(seed);
+    cluster = new SimCluster(world, CALM, 2);
+    clients = new Clients(world, cluster, CALM);
+    world.runFor(5000);
+    SimNode first = cluster.hosts.getFirst();
+    assertThat(hostsThatServe("usual")).contains(first);
+
+    for (int i = 0; i < 40; i++) {
+      clients.call(clients.write("tape/usual" + i, "", 0, false), cluster.edges.getFirst());
+    }
+    world.runFor(10);
+    loopsOf(first).forEach(host -> host.setStarvation(Starvation.State.STANDING_ASIDE));
+    hostsThatServe("usual");
+    assertThat(hostsThatServe("usual")).doesNotContain(first);
+
+    loopsOf(first).forEach(host -> host.setStarvation(Starvation.State.WELL));
+    assertThat(hostsThatServe("usual")).contains(first);
+    assertThat(clients.attempts).allMatch(Attempt::succeeded);
   }
 
   /** The edges race for each new name, so its region is a matter of chance. */

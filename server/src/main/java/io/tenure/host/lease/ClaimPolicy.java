@@ -16,6 +16,7 @@ public final class ClaimPolicy {
   private BooleanSupplier nodeIsCatchingUp = () -> false;
   private BooleanSupplier nodeIsCold = () -> false;
   private boolean isImpaired;
+  private Starvation.State starvation = Starvation.State.WELL;
 
   private boolean awaitsHomeLeaders;
 
@@ -31,7 +32,17 @@ public final class ClaimPolicy {
   }
 
   public boolean declines() {
-    return isImpaired || nodeIsCatchingUp.getAsBoolean();
+    return isImpaired
+        || starvation == Starvation.State.STANDING_ASIDE
+        || nodeIsCatchingUp.getAsBoolean();
+  }
+
+  public Starvation.State starvation() {
+    return starvation;
+  }
+
+  public void setStarvation(Starvation.State starvation) {
+    this.starvation = starvation;
   }
 
   public void watchNode(BooleanSupplier isCatchingUp) {
@@ -59,7 +70,7 @@ public final class ClaimPolicy {
     awaitsHomeLeaders = awaits;
   }
 
-  /** Whether it stands aside, as after damage by object code or while it is starved of CPU. */
+  /** Whether it stands aside, as after damage by object code. */
   public boolean isImpaired() {
     return isImpaired;
   }

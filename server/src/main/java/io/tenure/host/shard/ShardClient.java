@@ -4,6 +4,7 @@ import io.tenure.cluster.Crew;
 import io.tenure.cluster.Layout;
 import io.tenure.host.lease.ClaimPolicy;
 import io.tenure.host.lease.ClaimQueue;
+import io.tenure.host.lease.Starvation;
 import io.tenure.host.object.Activation;
 import io.tenure.host.object.Activations;
 import io.tenure.host.object.DeploymentFence;
@@ -153,9 +154,10 @@ public final class ShardClient implements DeploymentFence.ShardView {
         || (shared.claimPolicy().awaitsHomeLeaders() && !hasSeenHomeLead && isHomeLedFromAfar());
   }
 
-  /** It would turn a claimant away even if no other host were left. */
+  /** Any other host would do better, even one that declines too. */
   public boolean isLate() {
-    return lateRenewals.arePersistent();
+    return lateRenewals.arePersistent()
+        || shared.claimPolicy().starvation() == Starvation.State.STANDING_ASIDE;
   }
 
   private boolean isHomeLedFromAfar() {
@@ -437,6 +439,13 @@ public final class ShardClient implements DeploymentFence.ShardView {
   public void leaderServes() {
     if (tenancy != null) {
       tenancy.stream.leaderServes();
+    }
+  }
+
+  /** Frees all its leases with one log entry, where releasing each would take a slow host long. */
+  public void abandonObjects() {
+    if (tenancy != null && !tenancy.isUnused() && departure == null) {
+      giveUp("is better served by another host");
     }
   }
 
