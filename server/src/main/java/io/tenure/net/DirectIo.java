@@ -1,5 +1,7 @@
 package io.tenure.net;
 
+import io.netty.channel.unix.Buffer;
+import io.netty.channel.IoEvent;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -12,14 +14,19 @@ import java.nio.ByteBuffer;
 
 /**
  * One loop's epoll, with a {@link DirectSocket} in front of each connection. It owns the buffers
- * that all of those share. Each is used only within one read or one write, so they stay in the
+ * that all of those share. Each is used only within one poll or one write, so they stay in the
  * processor's cache.
+ *
+ * <p>It reads a batch of sockets before it serves any. The kernel and the parsers then each run
+ * many times in a row, and do not push one another out of that cache.
  */
 final class DirectIo implements IoHandler {
   /** More than any cipher adds to a record. */
   private static final int RECORD_OVERHEAD_BYTES = 512;
 
-  final ByteBuffer received = ByteBuffer.allocateDirect(DirectSocket.MOST_READ_BYTES);
+  private static final int BATCH_SOCKETS = 64;
+  private static final int BATCH_BYTES = 4 * DirectSocket.MOST_READ_BYTES;
+
   final ByteBuffer decrypted = ByteBuffer.allocateDirect(DirectSocket.MOST_READ_BYTES);
   final ByteBuf input = Unpooled.wrappedBuffer(new byte[DirectSocket.MOST_READ_BYTES]);
   final ByteBuffer output = ByteBuffer.allocateDirect(DirectSocket.MOST_WRITTEN_BYTES);
@@ -27,6 +34,17 @@ final class DirectIo implements IoHandler {
       ByteBuffer.allocateDirect(DirectSocket.MOST_WRITTEN_BYTES + RECORD_OVERHEAD_BYTES);
 
   private final IoHandler epoll;
+  private final ByteBuffer received = ByteBuffer.allocateDirect(BATCH_BYTES);
+  private final long receivedAddress = Buffer.memoryAddress(received);
+
+  // The sockets of the present batch, and where each one's bytes end.
+  private final DirectSocket[] ready = new DirectSocket[BATCH_SOCKETS];
+  private final IoRegistration[] registrations = new IoRegistration[BATCH_SOCKETS];
+  private final int[] ends = new int[BATCH_SOCKETS];
+  private int readyCount;
+
+  /** It is the same for all of them, and says only that there is input. */
+  private IoEvent readable;
 
   DirectIo(IoHandler epoll) {
     this.epoll = epoll;
@@ -44,7 +62,37 @@ final class DirectIo implements IoHandler {
 
   @Override
   public int run(IoHandlerContext loop) {
-    return epoll.run(loop);
+    int events = epoll.run(loop);
+    readBatch();
+    return events;
+  }
+
+  void readSoon(DirectSocket socket, IoRegistration registration, IoEvent event) {
+    readable = event;
+    ready[readyCount] = socket;
+    registrations[readyCount] = registration;
+    if (++readyCount == BATCH_SOCKETS) {
+      readBatch();
+    }
+  }
+
+  private void readBatch() {
+    int count = readyCount;
+    readyCount = 0;
+    for (int first = 0; first < count; ) {
+      int next = first;
+      for (int end = 0; next < count && end <= BATCH_BYTES - DirectSocket.MOST_READ_BYTES; next++) {
+        end += ready[next].receive(receivedAddress + end, registrations[next], readable);
+        ends[next] = end;
+      }
+      for (int start = 0; first < next; start = ends[first++]) {
+        if (ends[first] > start) {
+          ready[first].serve(received.limit(ends[first]).position(start));
+        }
+        ready[first] = null;
+        registrations[first] = null;
+      }
+    }
   }
 
   @Override

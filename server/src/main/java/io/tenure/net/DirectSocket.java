@@ -35,8 +35,8 @@ import javax.net.ssl.SSLException;
  * over: half a message, a backlog, or bytes that the kernel has no room for. Nearly always a read
  * brings one whole message, and the kernel takes a whole write.
  *
- * <p>So a read is first offered to the {@link Reader}, and goes down the pipeline only if that
- * declines it. A write goes to the kernel, and only its rest goes down the pipeline. Order is kept
+ * <p>So a read is first offered to the {@link Reader}, and only what that
+ * leaves goes down the pipeline. A write goes to the kernel, and only its rest goes down the pipeline. Order is kept
  * by one rule for each direction: once any bytes have entered the pipeline, all later ones follow
  * them, until the {@link Pipeline} says that it is empty again. Every limit on memory and time
  * therefore stays in the pipeline, since nothing is ever kept here.
@@ -77,10 +77,10 @@ public final class DirectSocket implements EpollIoHandle {
     boolean wantsMessage();
 
     /**
-     * Serves the bytes if they are exactly one message. Otherwise it returns false, and has had no
-     * effect. It may change the buffer, and must not keep it.
+     * Serves whole messages from the start of the buffer, as many as it likes, and leaves the rest
+     * unread and unchanged. It must not keep the buffer.
      */
-    boolean readWhole(ByteBuf bytes);
+    void readWhole(ByteBuf bytes);
   }
 
   private final EpollSocketChannel channel;
@@ -131,22 +131,25 @@ public final class DirectSocket implements EpollIoHandle {
     }
   }
 
+  /** Whether the pipeline has been given no input since it was last known to hold none. */
+  public boolean hasIdlePipeline() {
+    return holdsNoInput;
+  }
+
   @Override
   public void handle(IoRegistration registration, IoEvent event) {
     if (((EpollIoEvent) event).ops().value() == EpollIoOps.EPOLLIN.value() && mayRead()) {
-      try {
-        if (read()) {
-          return;
-        }
-      } catch (Throwable failure) {
-        // The pipeline treats whatever its handlers throw in the same way.
-        holdsNoInput = false;
-        channel.pipeline().fireExceptionCaught(failure);
-        return;
-      }
+      loop.readSoon(this, registration, event);
+    } else {
+      leaveToNetty(registration, event);
     }
+  }
+
+  private void leaveToNetty(IoRegistration registration, IoEvent event) {
     holdsNoInput = false;
-    netty().handle(registration, event);
+    if (registration.isValid()) {
+      netty().handle(registration, event);
+    }
   }
 
   private boolean mayRead() {
@@ -166,26 +169,49 @@ public final class DirectSocket implements EpollIoHandle {
         || (tls instanceof ReferenceCountedOpenSslEngine && handler.handshakeFuture().isSuccess());
   }
 
-  /** Returns false if there was nothing to read, as at the end of the input. */
-  private boolean read() throws IOException {
-    ByteBuffer received = loop.received.clear();
-    int bytes = socket.recvAddress(Buffer.memoryAddress(received), 0, received.capacity());
-    if (bytes <= 0) {
-      return false;
+  /**
+   * Reads to that address, and returns how many bytes it has read. If that is none, as at the end
+   * of the input, the event has been dealt with.
+   */
+  int receive(long address, IoRegistration registration, IoEvent event) {
+    try {
+      int bytes = mayRead() ? socket.recvAddress(address, 0, MOST_READ_BYTES) : 0;
+      if (bytes > 0) {
+        return bytes;
+      }
+      leaveToNetty(registration, event);
+    } catch (Throwable failure) {
+      fail(failure);
     }
-    received.limit(bytes);
-    if (tls != null && isOneRecord(received)) {
-      decrypt(received);
-    } else if (tls != null || !offer(received)) {
-      passOn(received, channel.pipeline());
+    return 0;
+  }
+
+  /** Serving the connections before it may have closed this one, or made it want no more. */
+  void serve(ByteBuffer received) {
+    try {
+      if (!mayRead() || (tls != null && !isOneRecord(received))) {
+        passOn(received, channel.pipeline());
+      } else if (tls != null) {
+        decrypt(received);
+      } else if (!offer(received)) {
+        passOn(received, channel.pipeline());
+      }
+    } catch (Throwable failure) {
+      fail(failure);
     }
-    return true;
+  }
+
+  /** The pipeline treats whatever its handlers throw in the same way. */
+  private void fail(Throwable failure) {
+    holdsNoInput = false;
+    channel.pipeline().fireExceptionCaught(failure);
   }
 
   private static boolean isOneRecord(ByteBuffer bytes) {
-    return bytes.limit() > RECORD_HEADER_BYTES
-        && bytes.get(0) == APPLICATION_DATA
-        && bytes.getChar(RECORD_LENGTH_OFFSET) == bytes.limit() - RECORD_HEADER_BYTES;
+    int start = bytes.position();
+    return bytes.remaining() > RECORD_HEADER_BYTES
+        && bytes.get(start) == APPLICATION_DATA
+        && bytes.getChar(start + RECORD_LENGTH_OFFSET) == bytes.remaining() - RECORD_HEADER_BYTES;
   }
 
   private void decrypt(ByteBuffer record) throws SSLException {
@@ -203,15 +229,30 @@ public final class DirectSocket implements EpollIoHandle {
     }
   }
 
+  /** Returns whether the reader has taken all. Otherwise the buffer is left with the rest. */
   private boolean offer(ByteBuffer bytes) {
-    bytes.get(0, loop.input.array(), 0, bytes.limit());
-    return reader.readWhole(loop.input.setIndex(0, bytes.limit()));
+    ByteBuf input = loop.input.setIndex(0, bytes.remaining());
+    bytes.get(bytes.position(), input.array(), 0, bytes.remaining());
+    reader.readWhole(input);
+    bytes.position(bytes.position() + input.readerIndex());
+    assert poison(input);
+    return !bytes.hasRemaining();
+  }
+
+  /** For assertions. It overwrites a buffer that is to be reused, in case anybody has kept it. */
+  public static boolean poison(ByteBuf used) {
+    for (int i = 0; i < used.writerIndex(); i++) {
+      used.setByte(i, 0xfe);
+    }
+    return true;
   }
 
   private void passOn(ByteBuffer bytes, ChannelInboundInvoker from) {
     holdsNoInput = false;
-    from.fireChannelRead(copyOf(bytes));
-    channel.pipeline().fireChannelReadComplete();
+    if (socket.isOpen()) {
+      from.fireChannelRead(copyOf(bytes));
+      channel.pipeline().fireChannelReadComplete();
+    }
   }
 
   private ByteBuf copyOf(ByteBuffer bytes) {

@@ -1,5 +1,6 @@
 package io.tenure.api.spi;
 
+import java.util.function.Supplier;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.TreeNode;
 import tools.jackson.core.io.IOContext;
@@ -10,7 +11,7 @@ import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.deser.DeserializationContextExt;
 
 /**
- * A parser of {@link JsonMapping#ARGUMENTS} that its thread keeps for the next text, since making
+ * A parser that its thread keeps for the next text, since making
  * one costs as much as parsing a small call. To Jackson the texts are a series of values, which it
  * can read one after another. One that has not come to the end of its text is not kept.
  */
@@ -19,7 +20,35 @@ public final class ReusedParser extends UTF8StreamJsonParser {
   private static final int LONGEST_TEXT_BYTES = 4 << 10;
 
   private static final byte[] NO_TEXT = {};
-  private static final ThreadLocal<Spares> SPARES = ThreadLocal.withInitial(Spares::new);
+  private static final Pool OF_ARGUMENTS = new Pool(ReusedParser::forArguments);
+
+  /** Parsers that all have the same settings. */
+  public static final class Pool {
+    private final ThreadLocal<Spares> ofThread = ThreadLocal.withInitial(Spares::new);
+    private final Supplier<ReusedParser> maker;
+
+    /** Its parsers give only tokens, and bind no values. */
+    public Pool(ForgetfulJsonFactory factory) {
+      this(() -> factory.createReusedParser(ObjectReadContext.empty()));
+    }
+
+    private Pool(Supplier<ReusedParser> maker) {
+      this.maker = maker;
+    }
+
+    /** The same thread must {@link ReusedParser#release} it, once. */
+    public ReusedParser of(byte[] text, int start, int end) {
+      Spares spares = ofThread.get();
+      ReusedParser parser = spares.first;
+      if (parser == null) {
+        parser = maker.get();
+        parser.owner = spares;
+      }
+      spares.first = parser.nextSpare;
+      parser.begin(text, start, end);
+      return parser;
+    }
+  }
 
   /** A thread needs two while it reads JSON inside a string. */
   private static final class Spares {
@@ -39,19 +68,16 @@ public final class ReusedParser extends UTF8StreamJsonParser {
     super(context, io, streamFeatures, formatFeatures, null, names, NO_TEXT, 0, 0, 0, false);
   }
 
-  /** The same thread must {@link #release} it, once. */
+  /** A parser of {@link JsonMapping#ARGUMENTS}. The same thread must {@link #release} it, once. */
   public static ReusedParser of(byte[] text, int start, int end) {
-    Spares spares = SPARES.get();
-    ReusedParser parser = spares.first;
-    if (parser == null) {
-      DeserializationContextExt context = JsonMapping.ARGUMENTS._deserializationContext();
-      var factory = (ForgetfulJsonFactory) JsonMapping.ARGUMENTS.tokenStreamFactory();
-      parser = factory.createReusedParser(context);
-      context.assignParser(parser);
-      parser.owner = spares;
-    }
-    spares.first = parser.nextSpare;
-    parser.begin(text, start, end);
+    return OF_ARGUMENTS.of(text, start, end);
+  }
+
+  private static ReusedParser forArguments() {
+    DeserializationContextExt context = JsonMapping.ARGUMENTS._deserializationContext();
+    var factory = (ForgetfulJsonFactory) JsonMapping.ARGUMENTS.tokenStreamFactory();
+    ReusedParser parser = factory.createReusedParser(context);
+    context.assignParser(parser);
     return parser;
   }
 

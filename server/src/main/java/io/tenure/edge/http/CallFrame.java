@@ -1,5 +1,9 @@
 package io.tenure.edge.http;
 
+import tools.jackson.core.io.SerializedString;
+import java.util.stream.Stream;
+import io.tenure.api.spi.ReusedParser;
+import io.netty.buffer.ByteBufUtil;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -28,7 +32,7 @@ final class CallFrame {
   private static final int MAX_ID_LENGTH = 256;
 
   /** It takes all that the host does, so that a call fares the same here as over HTTP. */
-  static final JsonFactory JSON =
+  static final ForgetfulJsonFactory JSON =
       new ForgetfulJsonFactory(
           JsonFactory.builder()
               .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
@@ -39,8 +43,18 @@ final class CallFrame {
                       .build())
               .build());
 
-  /** As JSON, to be echoed. It is kept even if the rest is unsound, so the error can name it. */
-  String id = "null";
+  private static final ReusedParser.Pool PARSERS = new ReusedParser.Pool(JSON);
+
+  /** Jackson makes no string of a name that it is told to expect. Any other order works too. */
+  private static final SerializedString[] USUAL_NAMES =
+      Stream.of("t", "id", "method", "args", "key")
+          .map(SerializedString::new)
+          .toArray(SerializedString[]::new);
+
+  private static final char[] CALL = "call".toCharArray();
+
+  /** It is kept even if the rest is unsound, so the error can name it. */
+  CallId id = CallId.NONE;
 
   String method;
   ByteString arguments = ByteString.EMPTY;
@@ -61,7 +75,7 @@ final class CallFrame {
   private String mistake;
 
   /** The id of a call that begins in the usual way, with a whole number for it; otherwise null. */
-  static String leadingId(ByteBuf text) {
+  static CallId leadingId(ByteBuf text) {
     int length = Math.min(text.readableBytes(), USUAL_START.length() + MAX_ID_DIGITS + 1);
     String head = text.toString(text.readerIndex(), length, US_ASCII);
     int end = USUAL_START.length();
@@ -73,20 +87,32 @@ final class CallFrame {
             && end > USUAL_START.length()
             && head.charAt(USUAL_START.length()) != '0'
             && head.startsWith(",", end);
-    return isUsual ? head.substring(USUAL_START.length(), end) : null;
+    return isUsual ? CallId.of(head.substring(USUAL_START.length(), end)) : null;
   }
 
-  void read(byte[] text) throws Refusal {
-    if (!UnsafeByteOperations.unsafeWrap(text).isValidUtf8()) {
+  /** Nothing refers to the text afterwards. */
+  void read(ByteBuf text) throws Refusal {
+    if (text.hasArray()) {
+      int start = text.arrayOffset() + text.readerIndex();
+      read(text.array(), start, start + text.readableBytes());
+    } else {
+      read(ByteBufUtil.getBytes(text), 0, text.readableBytes());
+    }
+  }
+
+  private void read(byte[] text, int start, int end) throws Refusal {
+    if (!UnsafeByteOperations.unsafeWrap(text, start, end - start).isValidUtf8()) {
       throw Refusal.badRequest("a frame is UTF-8");
     }
-    try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), text)) {
+    ReusedParser parser = PARSERS.of(text, start, end);
+    try {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         throw Refusal.badRequest("a frame is one JSON object");
       }
-      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      int count = 0;
+      for (String name = nextName(parser, 0); name != null; name = nextName(parser, ++count)) {
         parser.nextToken();
-        readMember(name, parser, text);
+        readMember(name, parser, text, start);
         parser.skipChildren();
       }
       if (parser.nextToken() != null) {
@@ -94,8 +120,19 @@ final class CallFrame {
       }
     } catch (JacksonException malformed) {
       throw Refusal.badRequest("malformed JSON: " + malformed.getOriginalMessage());
+    } finally {
+      parser.release();
     }
     check();
+  }
+
+  /** Null at the end of the object. */
+  private static String nextName(JsonParser parser, int count) {
+    if (count >= USUAL_NAMES.length) {
+      return parser.nextName();
+    }
+    parser.nextName(USUAL_NAMES[count]);
+    return parser.currentToken() == JsonToken.PROPERTY_NAME ? parser.currentName() : null;
   }
 
   /** A binary frame is a call on one line, followed by the bytes of the argument that it names. */
@@ -105,7 +142,7 @@ final class CallFrame {
       end++;
     }
     if (end < frame.length) {
-      read(Arrays.copyOf(frame, end));
+      read(frame, 0, end);
     }
     if (!"call".equals(kind) || bodyName == null) {
       throw Refusal.badRequest(
@@ -125,10 +162,10 @@ final class CallFrame {
     bytesArgument = bodyName;
   }
 
-  private void readMember(String name, JsonParser parser, byte[] text) {
+  private void readMember(String name, JsonParser parser, byte[] text, int textStart) {
     JsonToken token = parser.currentToken();
     switch (name) {
-      case "t" -> kind = string(name, parser);
+      case "t" -> kind = isCall(parser) ? "call" : string(name, parser);
       case "method" -> method = string(name, parser);
       case "key" -> key = string(name, parser);
       case "body" -> bodyName = token == JsonToken.VALUE_STRING ? parser.getString() : null;
@@ -139,15 +176,14 @@ final class CallFrame {
       case "data" -> {
         int start = (int) parser.currentTokenLocation().getByteOffset();
         parser.skipChildren().finishToken();
-        data =
-            UnsafeByteOperations.unsafeWrap(
-                text, start, (int) parser.currentLocation().getByteOffset() - start);
+        int end = (int) parser.currentLocation().getByteOffset();
+        data = UnsafeByteOperations.unsafeWrap(text, textStart + start, end - start);
       }
       case "args" -> {
         int start = (int) parser.currentTokenLocation().getByteOffset();
         if (token == JsonToken.START_OBJECT) {
           int end = (int) parser.skipChildren().currentTokenLocation().getByteOffset() + 1;
-          arguments = ByteString.copyFrom(text, start, end - start);
+          arguments = ByteString.copyFrom(text, textStart + start, end - start);
         } else if (token == JsonToken.VALUE_NULL) {
           arguments = ByteString.EMPTY;
         } else {
@@ -158,12 +194,26 @@ final class CallFrame {
     }
   }
 
-  private static String id(JsonParser parser) {
-    if (parser.currentToken() == JsonToken.VALUE_STRING) {
-      // Writing bytes rather than characters escapes lone surrogates, which UTF-8 cannot carry.
-      return new String(Responses.JSON.writeValueAsBytes(parser.getString()), UTF_8);
+  private static boolean isCall(JsonParser parser) {
+    if (parser.currentToken() != JsonToken.VALUE_STRING) {
+      return false;
     }
-    return parser.currentToken().isNumeric() ? parser.getString() : "null";
+    char[] text = parser.getStringCharacters();
+    int start = parser.getStringOffset();
+    return Arrays.equals(text, start, start + parser.getStringLength(), CALL, 0, CALL.length);
+  }
+
+  private static CallId id(JsonParser parser) {
+    JsonToken token = parser.currentToken();
+    if (token == JsonToken.VALUE_STRING) {
+      // Writing bytes rather than characters escapes lone surrogates, which UTF-8 cannot carry.
+      return CallId.of(new String(Responses.JSON.writeValueAsBytes(parser.getString()), UTF_8));
+    } else if (token == JsonToken.VALUE_NUMBER_INT
+        && parser.getStringLength() <= CallId.MOST_DIGITS
+        && parser.getLongValue() > 0) {
+      return CallId.of(parser.getLongValue());
+    }
+    return token.isNumeric() ? CallId.of(parser.getString()) : CallId.NONE;
   }
 
   private String string(String name, JsonParser parser) {
@@ -205,7 +255,7 @@ final class CallFrame {
       checkPresence();
       return;
     }
-    if (!"call".equals(kind) || id.equals("null") || method == null) {
+    if (!"call".equals(kind) || id.equals(CallId.NONE) || method == null) {
       throw Refusal.badRequest(
           "a frame looks like {\"t\":\"call\",\"id\":1,\"method\":…,\"args\":{…}}");
     }
@@ -223,7 +273,7 @@ final class CallFrame {
     if (data.size() > MAX_PRESENCE_BYTES) {
       throw new Refusal(Code.TOO_LARGE, "presence data is at most 1 KiB");
     }
-    // A copy, since it is kept, and the frame may be much larger.
+    // A copy, since it is kept, and the frame is not.
     presence = ByteString.copyFrom(data.asReadOnlyByteBuffer());
   }
 }

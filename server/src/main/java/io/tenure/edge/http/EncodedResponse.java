@@ -7,16 +7,26 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.tenure.edge.Result;
 import java.nio.ByteBuffer;
 
 /**
- * An HTTP response, as the bytes that go out. Nearly all of a head is the same every time, so
- * filling a map of headers for Netty to check and encode would be wasted work.
+ * An HTTP response, as the pieces that are copied into the buffer that goes out. Nearly all of a
+ * head is the same every time, so filling a map of headers for Netty to check and encode would be
+ * wasted work.
  *
- * @param head the status line and the headers, each with its line end
+ * @param lines the status line and the headers, each with its line end. They are not checked, so
+ *     they must hold nothing that a client sent
+ * @param owner the host whose activation has answered, or empty
+ * @param hasLength false for a status that may have no Content-Length
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and never changed.
-record EncodedResponse(byte[] head, ByteString body) {
+record EncodedResponse(byte[] lines, String owner, long epoch, boolean hasLength, ByteString body) {
+  private static final byte[] OWNER = bytesOf("Tenure-Owner: ");
+  private static final byte[] EPOCH = bytesOf("\r\nTenure-Epoch: ");
+  private static final byte[] LENGTH = bytesOf("content-length: ");
+  private static final byte[] LINE_END = bytesOf("\r\n");
+
   /** What a response says of its connection, and the empty line after that. */
   @SuppressWarnings("ImmutableEnumChecker")
   enum Ending {
@@ -31,29 +41,27 @@ record EncodedResponse(byte[] head, ByteString body) {
     }
   }
 
-  /** The lines are not checked, so they must hold nothing that a client sent. */
   static EncodedResponse of(String lines, byte[] body) {
     return of(lines, UnsafeByteOperations.unsafeWrap(body));
   }
 
   static EncodedResponse of(String lines, ByteString body) {
-    return new EncodedResponse(head(lines, body.size()), body);
+    return new EncodedResponse(bytesOf(lines), "", 0, /* hasLength= */ true, body);
   }
 
-  /** For a body that is sent after it, from another buffer. */
-  static EncodedResponse headOnly(String lines, int bodyBytes) {
-    return new EncodedResponse(head(lines, bodyBytes), ByteString.EMPTY);
+  /** It names the activation that gave this result, if one did. */
+  static EncodedResponse of(byte[] lines, Result result, ByteString body) {
+    return new EncodedResponse(lines, result.owner(), result.epoch(), /* hasLength= */ true, body);
   }
 
-  private static byte[] head(String lines, int bodyBytes) {
-    return (lines + "content-length: " + bodyBytes + "\r\n").getBytes(ISO_8859_1);
+  static byte[] bytesOf(String lines) {
+    return lines.getBytes(ISO_8859_1);
   }
 
-  /** The same response with more header lines, which must hold nothing unchecked either. */
-  EncodedResponse with(String lines) {
-    return lines.isEmpty()
-        ? this
-        : new EncodedResponse((new String(head, ISO_8859_1) + lines).getBytes(ISO_8859_1), body);
+  /** The same response with more header lines. */
+  EncodedResponse with(String more) {
+    byte[] all = bytesOf(new String(lines, ISO_8859_1) + more);
+    return new EncodedResponse(all, owner, epoch, hasLength, body);
   }
 
   /** No cache may keep a response, since a read that it repeated could be out of date. */
@@ -62,21 +70,41 @@ record EncodedResponse(byte[] head, ByteString body) {
         .formatted(HttpResponseStatus.valueOf(status), contentType);
   }
 
-  int size(Ending ending, boolean withBody) {
-    return head.length + ending.bytes.length + (withBody ? body.size() : 0);
+  /** {@code more} has the header lines that the request has earned, such as those of CORS. */
+  int size(String more, Ending ending, boolean withBody) {
+    int bytes = lines.length + more.length() + ending.bytes.length;
+    if (!owner.isEmpty()) {
+      bytes += OWNER.length + owner.length();
+      bytes += EPOCH.length + Ascii.lengthOf(epoch) + LINE_END.length;
+    }
+    if (hasLength) {
+      bytes += LENGTH.length + Ascii.lengthOf(body.size()) + LINE_END.length;
+    }
+    return bytes + (withBody ? body.size() : 0);
   }
 
-  void copyTo(ByteBuffer out, Ending ending, boolean withBody) {
-    out.put(head).put(ending.bytes);
+  void copyTo(ByteBuffer out, String more, Ending ending, boolean withBody) {
+    out.put(lines);
+    if (!owner.isEmpty()) {
+      Ascii.putText(out.put(OWNER), owner);
+      Ascii.putNumber(out.put(EPOCH), epoch);
+      out.put(LINE_END);
+    }
+    if (hasLength) {
+      Ascii.putNumber(out.put(LENGTH), body.size());
+      out.put(LINE_END);
+    }
+    Ascii.putText(out, more);
+    out.put(ending.bytes);
     if (withBody) {
       body.copyTo(out);
     }
   }
 
-  ByteBuf encode(ByteBufAllocator buffers, Ending ending, boolean withBody) {
-    int bytes = size(ending, withBody);
+  ByteBuf encode(ByteBufAllocator buffers, String more, Ending ending, boolean withBody) {
+    int bytes = size(more, ending, withBody);
     ByteBuf encoded = buffers.ioBuffer(bytes).writerIndex(bytes);
-    copyTo(encoded.nioBuffer(), ending, withBody);
+    copyTo(encoded.nioBuffer(), more, ending, withBody);
     return encoded;
   }
 }

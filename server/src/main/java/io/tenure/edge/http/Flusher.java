@@ -6,7 +6,8 @@ import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayDeque;
 
 /**
- * Flushes the sockets of one event loop, after the work that is already waiting.
+ * Writes to the connections of one event loop, after the work that is already waiting. A system call
+ * pushes the loop's own code and data out of the processor's cache, so they are made in a row.
  *
  * <p>Each flush is a system call, so a big room takes tens of milliseconds. It is flushed in
  * slices, and between them the loop reads, and flushes what others have written meanwhile. A socket
@@ -17,6 +18,8 @@ public final class Flusher {
   static final int SOCKETS_PER_SLICE = 64;
 
   private final EventExecutor loop;
+  private final Runnable flush = this::flush;
+  private final ArrayDeque<HttpConnection> responses = new ArrayDeque<>();
   private final ArrayDeque<SocketWriter> fresh = new ArrayDeque<>();
   private final ArrayDeque<SocketWriter> backlog = new ArrayDeque<>();
   private final ArrayDeque<SocketWriter> hurried = new ArrayDeque<>();
@@ -24,7 +27,6 @@ public final class Flusher {
   private long scheduledNanos;
 
   Flusher(EventExecutor loop) {
-
     this.loop = loop;
   }
 
@@ -32,12 +34,22 @@ public final class Flusher {
   boolean add(SocketWriter writer) {
     boolean waits = fresh.size() >= SOCKETS_PER_SLICE;
     (waits ? backlog : fresh).add(writer);
+    schedule();
+    return waits;
+  }
+
+  /** A connection owes one response at a time, and that never waits behind a crowd. */
+  void add(HttpConnection connection) {
+    responses.add(connection);
+    schedule();
+  }
+
+  private void schedule() {
     if (!scheduled) {
       scheduled = true;
       scheduledNanos = loop.ticker().nanoTime();
-      loop.execute(this::flush);
+      loop.execute(flush);
     }
-    return waits;
   }
 
   /**
@@ -52,6 +64,10 @@ public final class Flusher {
   private void flush() {
     // As much time as the loop has just spent on all else, or busy readers would starve the rest.
     long untilNanos = 2 * loop.ticker().nanoTime() - scheduledNanos;
+    // A response can lead to the next, if its client has sent ahead. That one waits for a new turn.
+    for (int left = responses.size(); left > 0; left--) {
+      responses.remove().flush();
+    }
     flushSliceOf(hurried);
     flushSliceOf(fresh);
     do {
@@ -61,10 +77,10 @@ public final class Flusher {
     if (backlog.isEmpty()) {
       hurried.clear();
     }
-    scheduled = !fresh.isEmpty() || !backlog.isEmpty();
+    scheduled = !responses.isEmpty() || !fresh.isEmpty() || !backlog.isEmpty();
     if (scheduled) {
       // Netty runs all plain tasks before it polls again, but polls before a scheduled one.
-      loop.schedule(this::flush, 0, NANOSECONDS);
+      loop.schedule(flush, 0, NANOSECONDS);
     }
   }
 

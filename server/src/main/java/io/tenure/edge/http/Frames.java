@@ -1,5 +1,7 @@
 package io.tenure.edge.http;
 
+import io.tenure.edge.http.OwedFrame.Start;
+import io.tenure.edge.http.OwedFrame.Json;
 import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.ByteString;
@@ -11,11 +13,16 @@ import java.util.Map;
 
 /** What goes down a socket. */
 final class Frames {
+  private static final Start EVENT = new Start("{\"t\":\"event\",\"seq\":", ",\"data\":");
+  private static final Start MESSAGE = new Start("{\"t\":\"message\",\"data\":");
+  private static final Start RESULT = new Start("{\"t\":\"result\",\"id\":", ",\"value\":");
+  private static final Start ERROR = new Start("{\"t\":\"error\",\"id\":", ",\"error\":");
+
   private Frames() {}
 
   /** A generation of 0 and an empty id are left out. Only a viewer has an id. */
-  static ByteBuffer hello(long number, long generation, String id) {
-    return SocketWriter.frame(
+  static Json hello(long number, long generation, String id) {
+    return new Json(
         "{\"t\":\"hello\",\"seq\":"
             + number
             + (generation == 0 ? "" : ",\"generation\":" + generation)
@@ -23,46 +30,47 @@ final class Frames {
         ByteString.EMPTY);
   }
 
-  static ByteBuffer event(Event event) {
-    return SocketWriter.frame(eventStart(event), event.json);
+  static Json event(Event event) {
+    return new Json(EVENT, event.number, event.json);
   }
 
-  static String eventStart(Event event) {
-    return "{\"t\":\"event\",\"seq\":" + event.number + ",\"data\":";
+  static Json reset(long number) {
+    return new Json("{\"t\":\"reset\",\"seq\":" + number, ByteString.EMPTY);
   }
 
-  static ByteBuffer reset(long number) {
-    return SocketWriter.frame("{\"t\":\"reset\",\"seq\":" + number, ByteString.EMPTY);
+  static Json message(ByteString json) {
+    return new Json(MESSAGE, 0, json);
   }
 
-  static final String MESSAGE_START = "{\"t\":\"message\",\"data\":";
-
-  static ByteBuffer missed() {
-    return SocketWriter.frame("{\"t\":\"missed\"", ByteString.EMPTY);
+  static Json missed() {
+    return new Json("{\"t\":\"missed\"", ByteString.EMPTY);
   }
 
-  static ByteBuffer refused(Result why) {
-    return SocketWriter.frame("{\"t\":\"refused\",\"error\":", Responses.problem(why));
+  static Json refused(Result why) {
+    return new Json("{\"t\":\"refused\",\"error\":", Responses.problem(why));
   }
 
-  static ByteBuffer pong() {
-    return SocketWriter.frame("{\"t\":\"pong\"", ByteString.EMPTY);
+  static Json pong() {
+    return new Json("{\"t\":\"pong\"", ByteString.EMPTY);
   }
 
-  static String viewStart(View view) {
-    return "{\"t\":\"presence\",\"count\":" + view.count + ",\"peers\":";
+  static Json view(View view) {
+    return new Json(
+        "{\"t\":\"presence\",\"count\":" + view.count + ",\"peers\":", view.encodedBy(Frames::peers));
   }
 
-  static ByteString peers(View view) {
+  private static ByteString peers(View view) {
     return objectOf(view.peers);
   }
 
-  static String changesStart(View view) {
-    return "{\"t\":\"changes\",\"count\":" + view.count + ",\"changed\":";
+  static Json changes(View view) {
+    return new Json(
+        "{\"t\":\"changes\",\"count\":" + view.count + ",\"changed\":",
+        view.changesEncodedBy(Frames::changedAndGone));
   }
 
   /** The rest of that frame, but for its closing brace. */
-  static ByteString changes(View view) {
+  private static ByteString changedAndGone(View view) {
     String gone =
         view.gone.stream().map(id -> "\"" + id + "\"").collect(joining(",", ",\"gone\":[", "]"));
     return ByteString.copyFromUtf8(objectOf(view.changed).toStringUtf8() + gone);
@@ -75,13 +83,11 @@ final class Frames {
             .collect(joining(",", "{", "}")));
   }
 
-  /** The id is JSON. */
-  static String resultStart(String id) {
-    return "{\"t\":\"result\",\"id\":" + id + ",\"value\":";
+  static Json result(CallId id, ByteString value) {
+    return new Json(id.within(RESULT), id.number(), value);
   }
 
-  static ByteBuffer error(String id, Result result) {
-    return SocketWriter.frame(
-        "{\"t\":\"error\",\"id\":" + id + ",\"error\":", Responses.problem(result));
+  static Json error(CallId id, Result result) {
+    return new Json(id.within(ERROR), id.number(), Responses.problem(result));
   }
 }

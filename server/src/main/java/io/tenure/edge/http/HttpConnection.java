@@ -56,7 +56,10 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   public final Holding holding;
 
   private final Supplier<Routes> wanted;
-  private final ArrayDeque<FullHttpRequest> waiting = new ArrayDeque<>(1);
+
+  /** Null unless some request waits, so that an ordinary one does not have to fetch a queue. */
+  private ArrayDeque<FullHttpRequest> waiting;
+
   private ChannelHandlerContext context;
   private DirectSocket direct;
 
@@ -75,7 +78,10 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   private int bells;
   private boolean awaitsTokenCheck;
   private Runnable whenAllAnswered;
-  private AtomicReference<Consumer<Result>> expected;
+  private Expectation expected;
+
+  /** The response that waits for the loop's flush, or null. */
+  private EncodedResponse owed;
 
   HttpConnection(Routes routes, Supplier<Routes> wanted, Holding holding) {
     this(routes, wanted, holding, new Client());
@@ -114,11 +120,18 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
 
   @Override
   public boolean wantsMessage() {
-    return !busy && !closing && waiting.isEmpty() && direct.mayWrite();
+    return !busy && !closing && waiting == null && direct.mayWrite();
   }
 
   @Override
-  public boolean readWhole(ByteBuf bytes) {
+  public void readWhole(ByteBuf bytes) {
+    int start = bytes.readerIndex();
+    if (!serveIfWhole(bytes)) {
+      bytes.readerIndex(start);
+    }
+  }
+
+  private boolean serveIfWhole(ByteBuf bytes) {
     FullHttpRequest request = WholeRequests.parse(context, bytes);
     if (request == null) {
       return false;
@@ -141,9 +154,17 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
       request.release();
       holding.taken();
     } else {
+      waiting = waiting == null ? new ArrayDeque<>(1) : waiting;
       waiting.add(request);
       serveWaiting();
     }
+  }
+
+  private FullHttpRequest takeWaiting() {
+    FullHttpRequest request = waiting.remove();
+    waiting = waiting.isEmpty() ? null : waiting;
+    holding.taken();
+    return request;
   }
 
   private void serveWaiting() {
@@ -151,16 +172,16 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
       return;
     }
     serving = true;
-    while (!busy && !waiting.isEmpty() && context.channel().isWritable()) {
+    while (!busy && waiting != null && context.channel().isWritable()) {
       FullHttpRequest request = waiting.element();
       if (request.decoderResult().isFailure()
           || !routes.hasUncheckedToken(request)
           || routes.crypto.tryNow()) {
-        serve(waiting.remove());
+        serve(takeWaiting());
       } else if (routes.crypto.isFullFor(context.channel())) {
         var refusal = new Refusal(Code.OVERLOADED, "too many new tokens wait for their check");
         request.setDecoderResult(DecoderResult.failure(refusal));
-        serve(waiting.remove());
+        serve(takeWaiting());
       } else {
         busy = true;
         awaitsTokenCheck = true;
@@ -169,16 +190,18 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     }
     serving = false;
     // A client that sends ahead, or does not read, is slowed down rather than buffered.
-    holding.throttle.setWanted(waiting.isEmpty());
+    if (waiting != null || !direct.hasIdlePipeline()) {
+      holding.throttle.setWanted(waiting == null);
+    }
     closeIfDone();
     notifyIfAllAnswered();
   }
 
   private void serveInTurn() {
     awaitsTokenCheck = false;
-    if (!waiting.isEmpty()) {
+    if (waiting != null) {
       serving = true;
-      serve(waiting.remove());
+      serve(takeWaiting());
       serving = false;
       serveWaiting();
     }
@@ -186,7 +209,6 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
 
   private void serve(FullHttpRequest request) {
     busy = true;
-    holding.taken();
     ending = endingFor(request);
     wantsBody = !request.method().equals(HttpMethod.HEAD);
     moreHeaders = routes.origins.corsHeaders(request).concat(Proxies.headersFor(request));
@@ -223,61 +245,85 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
 
   /** The same, for a route that makes the response itself. */
   Consumer<Result> expectAnswer(Consumer<Result> responder) {
-    var answer = new AtomicReference<>(responder);
-    expected = answer;
-    return result -> answer.getAndSet(null).accept(result);
+    expected = new Expectation(responder);
+    return expected;
+  }
+
+  private static final class Expectation implements Consumer<Result> {
+    /** Null once the result has come. */
+    private Consumer<Result> responder;
+
+    Expectation(Consumer<Result> responder) {
+      this.responder = responder;
+    }
+
+    @Override
+    public void accept(Result result) {
+      Consumer<Result> taker = responder;
+      responder = null;
+      taker.accept(result);
+    }
   }
 
   /** The client has gone. Returns whether a call is still out, and then {@code ended} is run. */
   boolean abandonCall(Runnable ended) {
-    boolean isOut = expected != null && expected.get() != null;
+    boolean isOut = expected != null && expected.responder != null;
     if (isOut) {
-      expected.set(_ -> ended.run());
+      expected.responder = _ -> ended.run();
     }
     expected = null;
     return isOut;
   }
 
   void answer(Result result) {
-    ByteString value = result.value();
-    if (result.code() == Code.OK && BytesJson.isBytes(value)) {
-      answer(result, Responses.linesOf(result), BytesJson.unmarked(value));
-    } else if (result.code() != Code.OK || value.size() <= Holdings.COPIED_BYTES || !wantsBody) {
-      respond(Responses.of(result));
+    answer(result, Responses.of(result));
+  }
+
+  /** Answers a call with this response, unless the edge has no room for that. */
+  void answer(Result result, EncodedResponse response) {
+    ByteString value = response.body();
+    if (result.code() == Code.OK && value.size() > Holdings.COPIED_BYTES && wantsBody) {
+      sendLarge(result, response);
+    } else if (direct.mayWrite()) {
+      owed = response;
+      routes.flusher.add(this);
     } else {
-      sendLarge(result, Responses.headOf(result), value);
+      respond(response);
     }
   }
 
-  private void sendLarge(Result result, EncodedResponse head, ByteString value) {
+  private void sendLarge(Result result, EncodedResponse response) {
+    ByteString value = response.body();
     ByteBuf body = context.channel().isActive() ? holding.borrow(value) : null;
     if (body == null) {
       respond(Responses.of(result.undeliverable()));
     } else {
-      context.write(encode(head), context.voidPromise());
+      settleEnding();
+      context.write(
+          response.encode(context.alloc(), moreHeaders, ending, /* withBody= */ false),
+          context.voidPromise());
       send(body, _ -> holding.giveBack(value));
     }
   }
 
-  /** Answers a call that has succeeded with another head and body than its JSON would have. */
-  void answer(Result result, String lines, ByteString value) {
-    if (value.size() <= Holdings.COPIED_BYTES || !wantsBody) {
-      respond(EncodedResponse.of(lines, value));
-    } else {
-      sendLarge(result, EncodedResponse.headOnly(lines, value.size()), value);
-    }
+  void flush() {
+    EncodedResponse response = owed;
+    owed = null;
+    respond(response);
   }
 
   void respond(EncodedResponse response) {
-    EncodedResponse whole = complete(response);
-    int bytes = whole.size(ending, wantsBody);
+    settleEnding();
+    int bytes = response.size(moreHeaders, ending, wantsBody);
     ByteBuffer out = ending == Ending.CLOSE ? null : direct.beginWrite(bytes);
     if (out == null) {
       holding.addUnsent(bytes);
-      send(whole.encode(context.alloc(), ending, wantsBody), _ -> holding.addUnsent(-bytes));
+      send(
+          response.encode(context.alloc(), moreHeaders, ending, wantsBody),
+          _ -> holding.addUnsent(-bytes));
       return;
     }
-    whole.copyTo(out, ending, wantsBody);
+    response.copyTo(out, moreHeaders, ending, wantsBody);
     ChannelFuture rest = direct.send(context);
     if (rest != null) {
       holding.addUnsent(bytes);
@@ -294,14 +340,10 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     send(bytes, _ -> {});
   }
 
-  private ByteBuf encode(EncodedResponse response) {
-    return complete(response).encode(context.alloc(), ending, wantsBody);
-  }
-
-  /** Adds the headers that the request has earned, and settles the {@link #ending}. */
-  private EncodedResponse complete(EncodedResponse response) {
-    ending = bells > 0 ? Ending.CLOSE : ending;
-    return response.with(moreHeaders);
+  private void settleEnding() {
+    if (bells > 0) {
+      ending = Ending.CLOSE;
+    }
   }
 
   private void send(ByteBuf last, ChannelFutureListener whenSent) {
@@ -325,7 +367,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     if (next == routes
         || inputEnded
         || holding.throttle.hasBacklog()
-        || !waiting.isEmpty()
+        || waiting != null
         || whenAllAnswered != null
         || holding.hasUnsentBytes()) {
       busy = false;
@@ -398,7 +440,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   }
 
   private boolean owesAnswer() {
-    return !closing && (busy || !waiting.isEmpty() || holding.throttle.hasBacklog());
+    return !closing && (busy || waiting != null || holding.throttle.hasBacklog());
   }
 
   private void notifyLater() {
@@ -415,11 +457,11 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   }
 
   private boolean isIdle() {
-    return !busy && waiting.isEmpty() && holding.isIdle();
+    return !busy && waiting == null && holding.isIdle();
   }
 
   private void closeIfDone() {
-    if (inputEnded && waiting.isEmpty() && (!busy || closing)) {
+    if (inputEnded && waiting == null && (!busy || closing)) {
       context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     }
   }
@@ -438,8 +480,10 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   }
 
   private void dropWaiting() {
-    waiting.forEach(FullHttpRequest::release);
-    waiting.clear();
+    if (waiting != null) {
+      waiting.forEach(FullHttpRequest::release);
+      waiting = null;
+    }
   }
 
   @Override

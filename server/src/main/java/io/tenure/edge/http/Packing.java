@@ -20,6 +20,10 @@ import java.util.List;
 record Packing(boolean takesBinary, boolean deflates) {
   static final Packing PLAIN = new Packing(false, false);
 
+  /** Sockets share these, so that they are in the processor's cache. */
+  private static final List<Packing> ALL =
+      List.of(PLAIN, new Packing(false, true), new Packing(true, false), new Packing(true, true));
+
   /** The subprotocol by which a client asks for binary frames. */
   static final String BINARY_SUBPROTOCOL = "tenure.binary";
 
@@ -28,6 +32,10 @@ record Packing(boolean takesBinary, boolean deflates) {
 
   /** A larger value would hold up the loop's other clients for too long. */
   private static final int MOST_COMPRESSED_BYTES = 1 << 20;
+
+  static Packing of(boolean takesBinary, boolean deflates) {
+    return ALL.get(ALL.indexOf(new Packing(takesBinary, deflates)));
+  }
 
   /** Whether the value has to be {@linkplain #write written by this}. */
   boolean changes(ByteString json) {
@@ -38,9 +46,10 @@ record Packing(boolean takesBinary, boolean deflates) {
     return deflates && bytes >= LEAST_COMPRESSED_BYTES && bytes <= MOST_COMPRESSED_BYTES;
   }
 
-  /** As {@link SocketWriter#write(String, ByteString)}. The start ends with the value's name. */
-  boolean write(SocketWriter writer, String start, ByteString json) {
-    PackedValue value = PackedValue.of(json, this);
+  /** As {@link SocketWriter#writeIfRoom}. The frame's start ends with the value's name. */
+  boolean write(SocketWriter writer, OwedFrame.Json plain) {
+    PackedValue value = PackedValue.of(plain.value, this);
+    String start = plain.startText();
     byte[] head =
         (value.isBinary ? start.substring(0, start.lastIndexOf(',')) + "}\n" : start)
             .getBytes(UTF_8);
@@ -55,9 +64,9 @@ record Packing(boolean takesBinary, boolean deflates) {
       frame.put(head);
     }
     if (value.bytes.size() > Holdings.COPIED_BYTES) {
-      return writer.writeLarge(frame.flip(), value.bytes, List.of());
+      return writer.writeLarge(frame.flip(), value.bytes, /* end= */ null);
     }
-    writer.write(frame.flip());
+    writer.write(new OwedFrame.Encoded(frame.flip()));
     writer.writeAnySize(value.buffer);
     return true;
   }

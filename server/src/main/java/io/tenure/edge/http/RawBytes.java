@@ -21,8 +21,8 @@ final class RawBytes {
   static final AsciiString BODY = AsciiString.cached("tenure-body");
 
   private static final String TYPE = "application/octet-stream";
-  private static final String FIRST_LINES =
-      EncodedResponse.firstLines(200, TYPE) + "x-content-type-options: nosniff\r\n";
+  private static final byte[] FIRST_LINES =
+      EncodedResponse.bytesOf(EncodedResponse.firstLines(200, TYPE) + "x-content-type-options: nosniff\r\n");
 
   private RawBytes() {}
 
@@ -62,7 +62,7 @@ final class RawBytes {
     if (bytes == null) {
       client.answer(result);
     } else {
-      client.answer(result, FIRST_LINES + Responses.ownerLines(result), bytes);
+      client.answer(result, EncodedResponse.of(FIRST_LINES, result, bytes));
     }
   }
 }

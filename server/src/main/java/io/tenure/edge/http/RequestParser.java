@@ -19,6 +19,8 @@ import java.util.List;
 final class RequestParser extends HttpRequestDecoder {
   private static final HttpDecoderConfig LIMITS =
       new HttpDecoderConfig()
+          .setHeadersFactory(RequestHeaders.FACTORY)
+          .setTrailersFactory(RequestHeaders.FACTORY)
           .setMaxInitialLineLength(HttpServer.MAX_LINE_BYTES)
           .setMaxHeaderSize(HttpServer.MAX_HEADER_BYTES);
 

@@ -1,5 +1,6 @@
 package io.tenure.edge.http;
 
+import io.tenure.payload.BytesJson;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -21,23 +22,22 @@ public final class Responses {
           new ForgetfulJsonFactory(
               JsonFactory.builder().disable(JsonFactory.Feature.CHARSET_DETECTION).build()));
 
-  private static final Map<Code, String> FIRST_LINES = new EnumMap<>(Code.class);
+  private static final Map<Code, byte[]> FIRST_LINES = new EnumMap<>(Code.class);
 
   static {
     for (Code code : Code.values()) {
       String type = code == Code.OK ? "application/json" : "application/problem+json";
-      FIRST_LINES.put(
-          code,
+      String lines =
           EncodedResponse.firstLines(code.httpStatus, type)
               + (code.isRetryable() ? "retry-after: 1\r\n" : "")
               + (code == Code.UNAUTHENTICATED ? "www-authenticate: Bearer\r\n" : "")
-              + (code == Code.NOT_READ_ONLY ? "allow: POST\r\n" : ""));
+              + (code == Code.NOT_READ_ONLY ? "allow: POST\r\n" : "");
+      FIRST_LINES.put(code, EncodedResponse.bytesOf(lines));
     }
   }
 
   /** Encoded once, since under a flood it is most of what an edge says. */
-  private static final EncodedResponse SHED =
-      EncodedResponse.of(FIRST_LINES.get(Code.OVERLOADED), encode(Result.SHED));
+  private static final ByteString SHED = encode(Result.SHED);
 
   /** For an origin that is allowed. Browsers keep this answer for two hours at most. */
   static final EncodedResponse PREFLIGHT =
@@ -64,47 +64,22 @@ public final class Responses {
   private Responses() {}
 
   static EncodedResponse of(Result result) {
-    if (isShed(result)) {
-      return SHED;
-    }
-    return result.code() == Code.OK
-        ? EncodedResponse.of(linesOf(result), result.value())
-        : EncodedResponse.of(linesOf(result), encode(result));
-  }
-
-  static EncodedResponse headOf(Result result) {
-    return EncodedResponse.headOnly(linesOf(result), result.value().size());
-  }
-
-  /** The header lines that name the activation which answered, if one did. */
-  static String ownerLines(Result result) {
-    return linesOf(result).substring(FIRST_LINES.get(result.code()).length());
-  }
-
-  static String linesOf(Result result) {
-    String lines = FIRST_LINES.get(result.code());
-    return result.owner().isEmpty()
-        ? lines
-        : lines
-            + "Tenure-Owner: "
-            + result.owner()
-            + "\r\nTenure-Epoch: "
-            + result.epoch()
-            + "\r\n";
+    ByteString body = result.code() == Code.OK ? BytesJson.unmarked(result.value()) : problem(result);
+    return EncodedResponse.of(FIRST_LINES.get(result.code()), result, body);
   }
 
   static ByteString problem(Result result) {
-    return isShed(result) ? SHED.body() : UnsafeByteOperations.unsafeWrap(encode(result));
+    return isShed(result) ? SHED : encode(result);
   }
 
   private static boolean isShed(Result result) {
     return result.code() == Code.OVERLOADED && result.equals(Result.SHED);
   }
 
-  private static byte[] encode(Result result) {
+  private static ByteString encode(Result result) {
     Code code = result.code();
     Result.Explanation why = result.explanation();
-    return JSON.writeValueAsBytes(
+    var problem =
         new Problem(
             "about:blank",
             HttpResponseStatus.valueOf(code.httpStatus).reasonPhrase(),
@@ -113,11 +88,13 @@ public final class Responses {
             code.word,
             code.isRetryable(),
             result.mayHaveApplied() ? "unknown" : "no",
-            why.objectsCode().isEmpty() ? null : new Rejection(why.objectsCode(), why.data())));
+            why.objectsCode().isEmpty() ? null : new Rejection(why.objectsCode(), why.data()));
+    return UnsafeByteOperations.unsafeWrap(JSON.writeValueAsBytes(problem));
   }
 
   static EncodedResponse json(Object value) {
-    return EncodedResponse.of(FIRST_LINES.get(Code.OK), JSON.writeValueAsBytes(value));
+    ByteString body = UnsafeByteOperations.unsafeWrap(JSON.writeValueAsBytes(value));
+    return new EncodedResponse(FIRST_LINES.get(Code.OK), "", 0, /* hasLength= */ true, body);
   }
 
   static EncodedResponse text(int status, String text) {

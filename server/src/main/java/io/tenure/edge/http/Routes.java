@@ -62,11 +62,11 @@ final class Routes {
   final Holdings holdings;
   final OriginPolicy origins;
   final CryptoQueue crypto;
+  final Flusher flusher;
 
   private final NodeControls node;
   private final AccessControl access;
   private final Lane lane;
-  private final Flusher flusher;
   private final SocketProtocol otherProtocol;
 
   /** The lane is null on a node that is not an edge. */

@@ -70,6 +70,9 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   /** Beyond this a socket is not read, so that one client's burst is slowed and not refused. */
   private static final int MAX_UNANSWERED = 1024;
 
+  /** The rest of a read goes down the pipeline, where a client has to take turns with others. */
+  private static final int MOST_FRAMES_AT_ONCE = 8;
+
   private static final String SUBPROTOCOLS =
       AccessControl.SUBPROTOCOL + "," + Packing.BINARY_SUBPROTOCOL;
 
@@ -113,6 +116,9 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
 
   /** The number of the last view that it was sent, or 0. */
   private long lastView;
+
+  /** It is open, has not been expelled, and its token has not expired. */
+  private boolean isListening;
 
   private boolean wantsChanges;
   private int unanswered;
@@ -260,11 +266,17 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
       holding.direct().bypass(holding, this);
       writer = new SocketWriter(encoder, flusher, holding, this::drained);
       heartbeat = new SocketHeartbeat(channel, writer, this::closeAsVanished);
+      isListening = true;
       firstWords.run();
-      session.begin(() -> dismiss(SocketSession.EXPIRED));
+      session.begin(this::expired);
     }
     forgetRequest();
     connection = null;
+  }
+
+  private void expired() {
+    isListening = false;
+    dismiss(SocketSession.EXPIRED);
   }
 
   /** Whether the client may ask for binary or compressed frames in place of plain JSON. */
@@ -280,7 +292,7 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
           .ifPresent(it -> agreed.add(SEC_WEBSOCKET_EXTENSIONS, it));
       boolean takesBinary =
           "".equals(Inputs.subprotocol(upgrade.headers(), Packing.BINARY_SUBPROTOCOL));
-      packing = new Packing(takesBinary, /* deflates= */ !agreed.isEmpty());
+      packing = Packing.of(takesBinary, /* deflates= */ !agreed.isEmpty());
     }
     return agreed;
   }
@@ -330,7 +342,7 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
 
   @Override
   public void event(Event event) {
-    if (isListening()) {
+    if (isListening) {
       deliver(event);
       hurryUnlessInCrowd();
     }
@@ -344,8 +356,8 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
 
   protected void deliver(Event event) {
     if (event.json.size() <= Holdings.COPIED_BYTES && !packing.changes(event.json)) {
-      writer.write(event.encodedBy(Frames::event));
-    } else if (!write(Frames.eventStart(event), event.json)) {
+      writer.write(Frames.event(event));
+    } else if (!writeIfRoom(Frames.event(event))) {
       writer.closeAsTooSlow();
     }
   }
@@ -377,14 +389,14 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
 
   @Override
   public void message(ByteString json) {
-    if (isListening() && !write(Frames.MESSAGE_START, json)) {
+    if (isListening && !writeIfRoom(Frames.message(json))) {
       writer.closeAsTooSlow();
     }
   }
 
   @Override
   public void missedMessages() {
-    if (isListening()) {
+    if (isListening) {
       write(Frames.missed());
     }
   }
@@ -393,12 +405,9 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   public void expelled(Result why) {
     if (writer != null && expulsion == null) {
       expulsion = why;
+      isListening = false;
       dismiss(EXPELLED);
     }
-  }
-
-  private boolean isListening() {
-    return writer != null && expulsion == null && !session.hasExpired();
   }
 
   @Override
@@ -408,7 +417,7 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
 
   @Override
   public void view(View view) {
-    if (isListening()) {
+    if (isListening) {
       deliver(view);
       hurryUnlessInCrowd();
     }
@@ -418,11 +427,8 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     boolean hasViewBefore = lastView > 0 && view.number == lastView + 1;
     lastView = view.number;
     // If every peer has changed, the whole view is the shorter frame.
-    boolean isWritten =
-        (wantsChanges && hasViewBefore && view.changed.size() < view.peers.size())
-            ? write(Frames.changesStart(view), view.changesEncodedBy(Frames::changes))
-            : write(Frames.viewStart(view), view.encodedBy(Frames::peers));
-    if (!isWritten) {
+    boolean sendsChanges = wantsChanges && hasViewBefore && view.changed.size() < view.peers.size();
+    if (!writeIfRoom(sendsChanges ? Frames.changes(view) : Frames.view(view))) {
       writer.closeAsTooSlow();
     }
   }
@@ -445,11 +451,11 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   /** Returns false, and writes nothing, if the edge has no room. */
-  private boolean write(String start, ByteString json) {
-    return packing.changes(json) ? packing.write(writer, start, json) : writer.write(start, json);
+  private boolean writeIfRoom(OwedFrame.Json frame) {
+    return packing.changes(frame.value) ? packing.write(writer, frame) : writer.writeIfRoom(frame);
   }
 
-  private void write(ByteBuffer frame) {
+  private void write(OwedFrame frame) {
     if (writer != null) {
       writer.writeAnySize(frame);
     }
@@ -467,18 +473,22 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   @Override
-  public final boolean readWhole(ByteBuf bytes) {
-    WebSocketFrame frame = WholeFrames.parse(bytes);
-    if (frame == null) {
-      return false;
+  public final void readWhole(ByteBuf bytes) {
+    for (int i = 0; i < MOST_FRAMES_AT_ONCE && wantsMessage(); i++) {
+      WebSocketFrame frame = WholeFrames.parse(bytes);
+      if (frame == null) {
+        return;
+      }
+      try {
+        serve(frame);
+      } finally {
+        WholeFrames.release(frame);
+      }
+      if (!bytes.isReadable()) {
+        endRead();
+        return;
+      }
     }
-    try {
-      serve(frame);
-    } finally {
-      frame.release();
-    }
-    endRead();
-    return true;
   }
 
   @Override
@@ -492,7 +502,7 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
       case CloseWebSocketFrame _ -> answerClose(ByteBufUtil.getBytes(frame.content()));
       case WebSocketFrame _ when writer.isClosing() || dismissal != null -> {}
       case TextWebSocketFrame _ when seat.isWaiting() && waitUnparsed(frame.content()) -> {}
-      case TextWebSocketFrame _ -> receive(ByteBufUtil.getBytes(frame.content()), session.caller());
+      case TextWebSocketFrame _ -> receive(frame.content(), session.caller());
       case PingWebSocketFrame _ -> writer.pong(ByteBufUtil.getBytes(frame.content()));
       case PongWebSocketFrame _ -> {}
       default -> receiveBinary(ByteBufUtil.getBytes(frame.content()));
@@ -522,7 +532,7 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
 
   /** Under a flood most frames are refused, and parsing them would be most of what they cost. */
   private boolean waitUnparsed(ByteBuf text) {
-    String id = CallFrame.leadingId(text);
+    CallId id = CallFrame.leadingId(text);
     if (id != null) {
       countUnanswered(1);
       seat.addWaiting(new UnparsedCall(id, ByteBufUtil.getBytes(text)));
@@ -531,13 +541,13 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   private final class UnparsedCall implements WaitingCall {
-    private final String id;
+    private final CallId id;
     private final byte[] text;
 
     /** An "auth" frame that comes later does not wait, and must not apply to this call. */
     private final CallerInfo caller = session.caller();
 
-    UnparsedCall(String id, byte[] text) {
+    UnparsedCall(CallId id, byte[] text) {
       this.id = id;
       this.text = text;
     }
@@ -549,7 +559,7 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
 
     @Override
     public void proceed() {
-      receive(text, caller);
+      receive(Unpooled.wrappedBuffer(text), caller);
       countUnanswered(-1);
     }
 
@@ -560,8 +570,8 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     }
   }
 
-  /** The caller is the one that the socket spoke for when the frame arrived. */
-  protected void receive(byte[] text, CallerInfo caller) {
+  /** The caller is the one that the socket spoke for when the frame arrived. The text must not be kept. */
+  protected void receive(ByteBuf text, CallerInfo caller) {
     var frame = new CallFrame();
     try {
       frame.read(text);
@@ -590,7 +600,7 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   /** A check that waits keeps nothing of its frame but these two, and they are counted. */
-  private void checkTokenInTurn(String id, String token) {
+  private void checkTokenInTurn(CallId id, String token) {
     long bytes = token == null ? 0 : (long) Character.BYTES * (id.length() + token.length());
     Runnable check =
         () -> {
@@ -607,7 +617,7 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     }
   }
 
-  private void refreshToken(String id, String token) {
+  private void refreshToken(CallId id, String token) {
     try {
       answer(id, session.refresh(token));
     } catch (Refusal refusal) {
@@ -619,7 +629,7 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
 
   private void call(CallFrame frame, CallerInfo caller) {
     countUnanswered(1);
-    String id = frame.id;
+    CallId id = frame.id;
     seat.call(
         frame.method,
         frame.arguments,
@@ -629,7 +639,6 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
         frame.traceparent,
         result -> {
           answer(id, result);
-
           countUnanswered(-1);
         });
   }
@@ -728,10 +737,10 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     }
   }
 
-  private void answer(String id, Result result) {
+  private void answer(CallId id, Result result) {
     if (result.code() != Code.OK) {
       write(Frames.error(id, result));
-    } else if (!write(Frames.resultStart(id), result.value())) {
+    } else if (!writeIfRoom(Frames.result(id, result.value()))) {
       write(Frames.error(id, result.undeliverable()));
     }
     writer.hurry();

@@ -72,10 +72,6 @@ final class SocketSession {
     return caller;
   }
 
-  boolean hasExpired() {
-    return hasExpired;
-  }
-
   void takeFromRate() throws Refusal {
     access.takeFromRate(caller, channel);
   }

@@ -20,8 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Writes frames to one socket. They are encoded here rather than by Netty, so that a room encodes
- * an event once, and all that a socket is owed in one pass goes out in one write.
+ * Writes frames to one socket. They are encoded here rather than by Netty, so that a value is copied
+ * only once, and all that a socket is owed in one pass goes out in one write.
  */
 public final class SocketWriter {
   private static final int MAX_BACKLOG_BYTES = 4 << 20;
@@ -31,9 +31,6 @@ public final class SocketWriter {
    * Frames are counted only once they are flushed, so no more of a socket's own are left to wait.
    */
   private static final int GATHERED_BYTES = 4 << 10;
-
-  /** Copying a value this small into its frame costs less than referring to it. */
-  private static final int INLINED_BYTES = 128;
 
   /** The records of a frame that waits for the flush. */
   private static final int FRAME_OVERHEAD_BYTES = 80;
@@ -58,10 +55,16 @@ public final class SocketWriter {
   private final Runnable onDrained;
 
   /**
-   * What the next flush will send, or null. Frames are copied only then, so a burst to a whole room
-   * needs one socket's buffer at a time, and the allocator is not left holding one for each.
+   * The last of the frames that the next flush will send, or null. They form a ring, so its next is
+   * the first. Frames are copied only at the flush, so a burst to a whole room needs one socket's
+   * buffer at a time, and the allocator is not left holding one for each.
    */
-  private List<ByteBuffer> owed;
+  private OwedFrame lastOwed;
+
+  private int owedBytes;
+
+  /** The flusher knows of this socket. */
+  private boolean awaitsFlush;
 
   /** The part of what is owed that was made for this socket alone. */
   private int ownBytes;
@@ -89,19 +92,6 @@ public final class SocketWriter {
     this.onDrained = onDrained;
   }
 
-  /** A whole frame whose text is the start, the JSON value, and a closing brace. */
-  static ByteBuffer frame(String start, ByteString json) {
-    ByteBuffer frame = begin(start, json.size(), json.size() + 1);
-    json.copyTo(frame);
-    return frame.put((byte) '}').flip();
-  }
-
-  /** A frame up to its JSON value, in a buffer with room for so much more. */
-  private static ByteBuffer begin(String start, int jsonBytes, int spareBytes) {
-    byte[] head = start.getBytes(UTF_8);
-    return header(TEXT, head.length + jsonBytes + 1, head.length + spareBytes).put(head);
-  }
-
   public static ByteBuffer binaryFrame(ByteString message) {
     return binaryFragment(message, /* isFirst= */ true, /* isLast= */ true);
   }
@@ -114,16 +104,24 @@ public final class SocketWriter {
     return frame.flip();
   }
 
+  /** A frame's header, in a buffer with room for so much more. */
   static ByteBuffer header(byte kind, int length, int spareBytes) {
-    int lengthBytes = length < 126 ? 0 : length <= 0xffff ? Short.BYTES : Long.BYTES;
-    ByteBuffer frame = ByteBuffer.allocate(2 + lengthBytes + spareBytes);
-    frame.put(kind);
-    switch (lengthBytes) {
-      case 0 -> frame.put((byte) length);
-      case Short.BYTES -> frame.put((byte) 126).putShort((short) length);
-      default -> frame.put((byte) 127).putLong(length);
-    }
+    ByteBuffer frame = ByteBuffer.allocate(headerSize(length) + spareBytes);
+    putHeader(frame, kind, length);
     return frame;
+  }
+
+  static int headerSize(int length) {
+    return 2 + (length < 126 ? 0 : length <= 0xffff ? Short.BYTES : Long.BYTES);
+  }
+
+  static void putHeader(ByteBuffer out, byte kind, int length) {
+    out.put(kind);
+    switch (headerSize(length) - 2) {
+      case 0 -> out.put((byte) length);
+      case Short.BYTES -> out.put((byte) 126).putShort((short) length);
+      default -> out.put((byte) 127).putLong(length);
+    }
   }
 
   public boolean isReady() {
@@ -144,22 +142,33 @@ public final class SocketWriter {
     return closing;
   }
 
-  /** For a frame that a room shares. It is left as it is, for the next socket. */
-  void write(ByteBuffer frame) {
+  /** For a frame whose bytes a room shares. */
+  void write(OwedFrame frame) {
     if (isOpenForMore()) {
-      owed.add(frame);
-      backlogBytes += frame.remaining();
+      owe(frame);
     }
   }
 
-  /** Once these frames add up they are passed on, so that they count toward the edge's memory. */
-  public void writeAnySize(ByteBuffer frame) {
-    write(frame);
-    countOwn(frame.remaining());
+  private void owe(OwedFrame frame) {
+    if (lastOwed == null) {
+      frame.next = frame;
+    } else {
+      frame.next = lastOwed.next;
+      lastOwed.next = frame;
+    }
+    lastOwed = frame;
+    owedBytes += frame.size();
+    backlogBytes += frame.size();
   }
 
-  private void countOwn(int frameBytes) {
-    ownBytes += frameBytes + FRAME_OVERHEAD_BYTES;
+  public void writeAnySize(ByteBuffer frame) {
+    writeAnySize(new OwedFrame.Encoded(frame));
+  }
+
+  /** Once these frames add up they are passed on, so that they count toward the edge's memory. */
+  void writeAnySize(OwedFrame frame) {
+    write(frame);
+    ownBytes += frame.size() + FRAME_OVERHEAD_BYTES;
     if (ownBytes > GATHERED_BYTES) {
       passOnOwed();
       flushPipeline();
@@ -198,25 +207,20 @@ public final class SocketWriter {
     }
   }
 
-  /** Writes a frame with this value. Returns false, and writes nothing, if the edge has no room. */
-  boolean write(String start, ByteString json) {
-    if (json.size() <= INLINED_BYTES) {
-      writeAnySize(frame(start, json));
-      return true;
+  /** Returns false, and writes nothing, if the edge has no room. */
+  boolean writeIfRoom(OwedFrame.Json frame) {
+    if (frame.value.size() > Holdings.COPIED_BYTES) {
+      return writeLarge(frame.head(), frame.value, END);
     }
-    if (json.size() <= Holdings.COPIED_BYTES) {
-      ByteBuffer head = begin(start, json.size(), 0).flip();
-      write(head);
-      write(json.asReadOnlyByteBuffer());
-      write(END);
-      countOwn(head.remaining() + json.size() + 1);
-      return true;
-    }
-    return writeLarge(begin(start, json.size(), 0).flip(), json, List.of(END));
+    writeAnySize(frame);
+    return true;
   }
 
-  /** The same for a frame in three parts, whose value is too large to copy for each socket. */
-  boolean writeLarge(ByteBuffer head, ByteString json, List<ByteBuffer> end) {
+  /**
+   * The same for a frame in three parts, whose value is too large to copy for each socket. The end
+   * may be null.
+   */
+  boolean writeLarge(ByteBuffer head, ByteString json, ByteBuffer end) {
     if (isOpenForMore()) {
       passOnOwed();
     }
@@ -227,7 +231,7 @@ public final class SocketWriter {
     if (value == null) {
       return false;
     }
-    passOnCopyOf(List.of(head));
+    passOnCopyOf(head);
     backlogBytes += json.size();
     wire.write(value)
         .addListener(
@@ -235,7 +239,7 @@ public final class SocketWriter {
               holding.giveBack(json);
               sent(json.size());
             });
-    if (!end.isEmpty()) {
+    if (end != null) {
       passOnCopyOf(end);
     }
     return true;
@@ -245,15 +249,15 @@ public final class SocketWriter {
    * A backlog is judged only between passes: the reader has had no chance at what this one writes.
    */
   private boolean isOpenForMore() {
-    if (owed == null && !closing) {
+    if (!awaitsFlush && !closing) {
       if (backlogBytes > MAX_BACKLOG_BYTES) {
         closeAsTooSlow();
       } else if (direct.mayWrite() || wire.channel().isActive()) {
-        owed = new ArrayList<>(2);
+        awaitsFlush = true;
         waitsBehindCrowd = flusher.add(this);
       }
     }
-    return owed != null && !closing;
+    return awaitsFlush && !closing;
   }
 
   void closeAsTooSlow() {
@@ -274,32 +278,24 @@ public final class SocketWriter {
 
   void flush() {
     waitsBehindCrowd = false;
-    if (owed != null) {
-      List<ByteBuffer> frames = owed;
-      owed = null;
-      passOn(frames);
+    if (awaitsFlush) {
+      awaitsFlush = false;
+      passOnOwed();
       flushPipeline();
     }
   }
 
-  private void passOnOwed() {
-    if (owed != null) {
-      List<ByteBuffer> frames = owed;
-      owed = new ArrayList<>(0);
-      passOn(frames);
-    }
-  }
-
   /** With no room for them, the frames are dropped, and the client is told to resume. */
-  private void passOn(List<ByteBuffer> frames) {
-    ownBytes = 0;
-    if (frames.isEmpty()) {
+  private void passOnOwed() {
+    OwedFrame last = lastOwed;
+    int bytes = owedBytes;
+    forgetOwed();
+    if (last == null) {
       return;
     }
-    int bytes = sizeOf(frames);
     ByteBuffer out = direct.beginWrite(bytes);
     if (out != null) {
-      copy(frames, out);
+      copyRing(last, out);
       ChannelFuture rest = direct.send(wire);
       if (rest == null) {
         sent(bytes);
@@ -310,16 +306,26 @@ public final class SocketWriter {
     }
     backlogBytes -= bytes;
     if (holding.hasRoomToSend(bytes)) {
-      passOnCopyOf(frames);
+      ByteBuf copy = wire.alloc().ioBuffer(bytes).writerIndex(bytes);
+      copyRing(last, copy.nioBuffer());
+      passOn(copy);
     } else {
       closeAsTooSlow();
     }
   }
 
-  private void passOnCopyOf(List<ByteBuffer> frames) {
-    int bytes = sizeOf(frames);
-    ByteBuf copy = wire.alloc().ioBuffer(bytes).writerIndex(bytes);
-    copy(frames, copy.nioBuffer());
+  private void forgetOwed() {
+    lastOwed = null;
+    owedBytes = 0;
+    ownBytes = 0;
+  }
+
+  private void passOnCopyOf(ByteBuffer part) {
+    passOn(wire.alloc().ioBuffer(part.remaining()).writeBytes(part.duplicate()));
+  }
+
+  private void passOn(ByteBuf copy) {
+    int bytes = copy.readableBytes();
     backlogBytes += bytes;
     countUntil(wire.write(copy), bytes);
   }
@@ -334,20 +340,13 @@ public final class SocketWriter {
         });
   }
 
-  private static void copy(List<ByteBuffer> frames, ByteBuffer out) {
-    for (int i = 0; i < frames.size(); i++) {
-      ByteBuffer frame = frames.get(i);
-      out.put(out.position(), frame, frame.position(), frame.remaining());
-      out.position(out.position() + frame.remaining());
-    }
-  }
-
-  private static int sizeOf(List<ByteBuffer> frames) {
-    int bytes = 0;
-    for (int i = 0; i < frames.size(); i++) {
-      bytes += frames.get(i).remaining();
-    }
-    return bytes;
+  @SuppressWarnings("ReferenceEquality")
+  private static void copyRing(OwedFrame last, ByteBuffer out) {
+    OwedFrame frame = last;
+    do {
+      frame = frame.next;
+      frame.copyTo(out);
+    } while (frame != last);
   }
 
   private void sent(int bytes) {
@@ -371,7 +370,8 @@ public final class SocketWriter {
 
   /** The edge has no room for this socket, so what it is owed is dropped. Its client resumes. */
   void abandon() {
-    owed = null;
+    forgetOwed();
+    awaitsFlush = false;
     if (!closing) {
       closing = true;
       wire.channel().writeAndFlush(new CloseWebSocketFrame(WebSocketCloseStatus.TRY_AGAIN_LATER));

@@ -46,7 +46,7 @@ final class WebResponses {
   private static void send(WebAnswer answer, Result result, HttpConnection client) {
     var lines =
         new StringBuilder("HTTP/1.1 " + HttpResponseStatus.valueOf(answer.getStatus()) + "\r\n");
-    lines.append(OWN_LINES).append(Responses.ownerLines(result));
+    lines.append(OWN_LINES);
     Set<String> names = new LinkedHashSet<>(Set.of("tenure-handled"));
     for (WebHeader header : answer.getHeadersList()) {
       names.add(header.getName());
@@ -57,10 +57,14 @@ final class WebResponses {
     if (!names.contains("cache-control")) {
       lines.append("cache-control: no-store\r\n");
     }
-    if (WebCalls.hasNoBody(answer.getStatus())) {
-      client.respond(new EncodedResponse(lines.toString().getBytes(ISO_8859_1), ByteString.EMPTY));
-    } else {
-      client.answer(result, lines.toString(), answer.getBody());
-    }
+    boolean hasBody = !WebCalls.hasNoBody(answer.getStatus());
+    client.answer(
+        result,
+        new EncodedResponse(
+            EncodedResponse.bytesOf(lines.toString()),
+            result.owner(),
+            result.epoch(),
+            /* hasLength= */ hasBody,
+            hasBody ? answer.getBody() : ByteString.EMPTY));
   }
 }

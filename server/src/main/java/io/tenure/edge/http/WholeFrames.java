@@ -1,5 +1,7 @@
 package io.tenure.edge.http;
 
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -19,9 +21,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Decodes the reads of a {@link DirectSocket} that are exactly one message of a WebSocket, in one
- * frame that is not compressed. As with {@link WholeRequests}, all sockets of a thread share one
- * instance of the pipeline's decoder, which is replaced after anything else.
+ * Decodes what a {@link DirectSocket} has read, as far as that is whole messages of a WebSocket, each
+ * in one frame that is not compressed. As with {@link WholeRequests}, all sockets of a thread share
+ * one instance of the pipeline's decoder, which is replaced after anything else.
  */
 final class WholeFrames {
   private static final WebSocketDecoderConfig SETTINGS =
@@ -47,23 +49,32 @@ final class WholeFrames {
 
   private WholeFrames() {
     var channel = new EmbeddedChannel(new ChannelInboundHandlerAdapter());
-    channel.config().setAllocator(ScratchAllocator.INSTANCE);
+    channel.config().setAllocator(new OneBuffer());
     context = channel.pipeline().firstContext();
   }
 
-  /** Returns null if the bytes are anything else. The caller has to release the frame. */
+  /**
+   * Takes the next message. If anything else comes next, it returns null and takes nothing. The
+   * caller has to {@link #release} the frame before it asks for another.
+   */
   static WebSocketFrame parse(ByteBuf bytes) {
     WholeFrames shared = OF_THREAD.get();
+    int start = bytes.readerIndex();
     WebSocketFrame frame = shared.firstFrameIn(bytes);
     if ((frame instanceof TextWebSocketFrame || frame instanceof BinaryWebSocketFrame)
         && frame.isFinalFragment()
-        && frame.rsv() == 0
-        && !bytes.isReadable()) {
+        && frame.rsv() == 0) {
       return frame;
     }
     ReferenceCountUtil.release(frame);
     shared.decoder = new Decoder();
+    bytes.readerIndex(start);
     return null;
+  }
+
+  static void release(WebSocketFrame frame) {
+    assert DirectSocket.poison(frame.content());
+    frame.release();
   }
 
   private WebSocketFrame firstFrameIn(ByteBuf bytes) {
@@ -76,6 +87,27 @@ final class WholeFrames {
     } catch (Exception e) {
       decoder = new Decoder();
       throw new DecoderException(e);
+    }
+  }
+
+  /** Every payload is unmasked in the same array, and Jackson reads it there. */
+  private static final class OneBuffer extends AbstractByteBufAllocator {
+    private final ByteBuf payload = Unpooled.buffer();
+
+    @Override
+    protected ByteBuf newHeapBuffer(int initialBytes, int mostBytes) {
+      // Netty fills the buffer to its capacity.
+      return payload.ensureWritable(initialBytes).retainedSlice(0, initialBytes).clear();
+    }
+
+    @Override
+    protected ByteBuf newDirectBuffer(int initialBytes, int mostBytes) {
+      return Unpooled.directBuffer(initialBytes, mostBytes);
+    }
+
+    @Override
+    public boolean isDirectBufferPooled() {
+      return false;
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tenure.edge.http;
 
+import io.netty.handler.codec.http.HttpContent;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
 import static io.netty.handler.codec.http.HttpHeaderNames.EXPECT;
 import static io.netty.handler.codec.http.HttpHeaderNames.TRANSFER_ENCODING;
@@ -43,7 +44,7 @@ final class WholeRequests {
 
   private WholeRequests() {}
 
-  /** Returns null if the bytes are anything else. The request does not refer to them. */
+  /** Returns null if the bytes are anything else. The request's body is a part of them. */
   static FullHttpRequest parse(ChannelHandlerContext context, ByteBuf bytes) {
     WholeRequests shared = OF_THREAD.get();
     FullHttpRequest request = null;
@@ -53,7 +54,11 @@ final class WholeRequests {
     } catch (Exception e) {
       throw new DecoderException(e);
     } finally {
-      shared.parts.forEach(ReferenceCountUtil::release);
+      for (int i = 0; i < shared.parts.size(); i++) {
+        if (shared.parts.get(i) instanceof HttpContent part) {
+          part.release();
+        }
+      }
       shared.parts.clear();
       shared.parser.endRequest();
       if (request == null) {
@@ -79,13 +84,13 @@ final class WholeRequests {
     HttpHeaders headers = head.headers();
     if (!headers.contains(CONTENT_LENGTH)) {
       // The pipeline's aggregator does the same.
-      headers.add(CONTENT_LENGTH, HttpHeaderValues.ZERO);
+      headers.add(CONTENT_LENGTH, "0");
     }
     return new DefaultFullHttpRequest(
         head.protocolVersion(),
         head.method(),
         head.uri(),
-        Unpooled.wrappedBuffer(ByteBufUtil.getBytes(body.content())),
+        body.content().retain(),
         headers,
         EmptyHttpHeaders.INSTANCE,
         /* validateRequestLine= */ false);

@@ -1,5 +1,6 @@
 package io.tenure.edge.yjs;
 
+import io.netty.buffer.ByteBuf;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -168,7 +169,7 @@ final class YjsSocket extends Socket {
   }
 
   @Override
-  protected void receive(byte[] text, CallerInfo caller) {
+  protected void receive(ByteBuf text, CallerInfo caller) {
     close(Code.BAD_REQUEST, "frames are binary here");
   }
 

@@ -1,5 +1,7 @@
 package io.tenure.edge.http;
 
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBuf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,9 +21,12 @@ public final class CallFrameFuzzer {
     Optional<JsonNode> tree = StrictJson.parse(text);
     var frame = new CallFrame();
     try {
-      frame.read(text);
+      // The frame lies amid other bytes, and they are overwritten once it has been read.
+      ByteBuf buffer = Unpooled.buffer().writeByte('[').writeBytes(text).writeByte('}');
+      frame.read(buffer.slice(1, text.length));
+      buffer.setZero(0, buffer.capacity());
     } catch (Refusal refusal) {
-      StrictJson.require(frame.id.getBytes(UTF_8));
+      StrictJson.require(frame.id.json().getBytes(UTF_8));
       // Jackson's parser of bytes refuses a lone surrogate in a member's name, as the host's does.
       if (tree.isPresent() && !refusal.getMessage().matches("(?s).*(surrogate|Name length).*")) {
         assertThat(refusal.getMessage()).doesNotContain("malformed");
@@ -51,7 +56,7 @@ public final class CallFrameFuzzer {
     assertThat(call.required("t").stringValue()).isEqualTo("call");
     assertThat(frame.method).isEqualTo(call.required("method").stringValue());
     assertThat(frame.key).isEqualTo(call.hasNonNull("key") ? call.get("key").stringValue() : "");
-    assertThat((Object) StrictJson.require(frame.id.getBytes(UTF_8))).isEqualTo(call.get("id"));
+    assertThat((Object) StrictJson.require(frame.id.json().getBytes(UTF_8))).isEqualTo(call.get("id"));
     if (call.hasNonNull("args")) {
       assertThat((Object) StrictJson.require(frame.arguments.toByteArray()))
           .isEqualTo(call.get("args"));

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CallFrameTest {
   @Test
   void aCallThatBeginsInTheUsualWay_givesItsIdUnparsed() {
-    assertThat(leadingId("{'t':'call','id':120,'method':'add'}")).isEqualTo("120");
+    assertThat(leadingId("{'t':'call','id':120,'method':'add'}")).isEqualTo(CallId.of("120"));
   }
 
   @ParameterizedTest
@@ -31,7 +31,7 @@ class CallFrameTest {
     assertThat(leadingId(frame)).isNull();
   }
 
-  private static String leadingId(String frame) {
+  private static CallId leadingId(String frame) {
     return CallFrame.leadingId(Unpooled.copiedBuffer(frame.replace('\'', '"'), UTF_8));
   }
 }

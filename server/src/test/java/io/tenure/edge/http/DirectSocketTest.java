@@ -1,5 +1,7 @@
 package io.tenure.edge.http;
 
+import java.util.concurrent.Semaphore;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -184,6 +186,43 @@ class DirectSocketTest {
   }
 
   @Test
+  void aReadHasManyFramesAndHalfOfOne_eachIsAppliedOnceInOrder() throws Exception {
+    try (var socket = new Peer().upgrade("chat/c")) {
+      for (int count = 1, posted = 0; count <= 20; count++) {
+        var frames = new StringBuilder();
+        for (int i = 1; i <= count; i++) {
+          frames.append(frame(TEXT, post(posted + i, 5)));
+        }
+        socket.sendInPieces(frames.toString());
+        socket.expectPosts(posted + 1, posted + count);
+        posted += count;
+      }
+    }
+  }
+
+  @Test
+  void morePeersAndBytesAreReadyThanABatchHolds_eachGetsItsOwnAnswer() throws Exception {
+    List<Peer> peers = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      peers.add(new Peer());
+      peers.get(i).send(add("c" + i, 0, 0));
+      assertThat(peers.get(i).response()).isEqualTo("0");
+    }
+    var allSent = new Semaphore(0);
+    routes.loop.execute(allSent::acquireUninterruptibly);
+
+    for (int i = 0; i < peers.size(); i++) {
+      peers.get(i).send(add("c" + i, i, i % 5 == 0 ? 7000 : 0));
+    }
+    allSent.release();
+
+    for (int i = 0; i < peers.size(); i++) {
+      assertThat(peers.get(i).response()).isEqualTo("" + i);
+      peers.get(i).close();
+    }
+  }
+
+  @Test
   void aListenerStopsReadingNowAndThen_itGetsEveryEventWholeAndInOrder() throws Exception {
     try (var listener = new Peer().upgrade("chat/c");
         var writer = new Peer().upgrade("chat/c")) {
@@ -258,9 +297,13 @@ class DirectSocketTest {
   }
 
   private static String add(int by) {
-    String body = "{\"by\":" + by + "}";
-    return "POST /v1/objects/counter/c/add HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s"
-        .formatted(body.length(), body);
+    return add("c", by, 0);
+  }
+
+  private static String add(String name, int by, int blanks) {
+    String body = "{\"by\":" + by + " ".repeat(blanks) + "}";
+    return "POST /v1/objects/counter/%s/add HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s"
+        .formatted(name, body.length(), body);
   }
 
   private static String post(int id, int length) {
@@ -350,6 +393,18 @@ class DirectSocketTest {
       assertThat(message())
           .isEqualTo(
               "{\"t\":\"result\",\"id\":%d,\"value\":{\"seq\":%d}}".formatted(number, number));
+    }
+
+    /** Their events and their results, each kind in order. */
+    void expectPosts(int first, int last) throws IOException {
+      for (int event = first, result = first; event <= last || result <= last; ) {
+        String message = message();
+        if (message.startsWith("{\"t\":\"event\"")) {
+          assertThat(message).contains("\"seq\":" + event + ",", "\"text\":\"" + event++ + "x");
+        } else {
+          assertThat(message).contains("\"id\":" + result + ",", "{\"seq\":" + result++ + "}");
+        }
+      }
     }
 
     private String read(int length) throws IOException {

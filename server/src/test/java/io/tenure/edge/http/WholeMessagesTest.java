@@ -1,5 +1,6 @@
 package io.tenure.edge.http;
 
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import static io.tenure.edge.http.RawClient.bytes;
 import static io.tenure.edge.http.RawClient.frame;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -42,14 +43,27 @@ class WholeMessagesTest {
   }
 
   @Test
-  void theBufferIsUsedAgain_aParsedRequestKeepsItsBody() {
+  void aRequestIsReleased_nothingRefersToTheBuffer() {
     ByteBuf read = bufferOf(REQUEST);
     FullHttpRequest request = WholeRequests.parse(null, read);
-
-    read.setZero(0, read.capacity());
-
     assertThat(request.content().toString(ISO_8859_1)).isEqualTo("{}");
+
+    request.release();
+
     assertThat(read.refCnt()).isOne();
+  }
+
+  @Test
+  void aFrameIsFollowedByHalfOfAnother_theRestIsLeftAsItCame() {
+    String half = bytes(0x81, 0x85, 1, 2, 3, 4) + "ab";
+    ByteBuf read = bufferOf(frame(0x81, "{}") + half);
+
+    WebSocketFrame first = WholeFrames.parse(read);
+    assertThat(first.content().toString(ISO_8859_1)).isEqualTo("{}");
+    WholeFrames.release(first);
+
+    assertThat((Object) WholeFrames.parse(read)).isNull();
+    assertThat(read.toString(ISO_8859_1)).isEqualTo(half);
   }
 
   @Test
@@ -60,12 +74,15 @@ class WholeMessagesTest {
         others.add(frame(firstByte, "{}"));
       }
     }
-    others.add(frame(0x81, "{}") + "x");
     others.add(bytes(0x81, 4) + "none");
     others.add(bytes(0x81, 0xfe, 0, 2) + MASK + "{}");
     others.add(bytes(0x81, 0xff) + MASK + "x".repeat(127));
 
-    assertThat(others).allMatch(other -> WholeFrames.parse(bufferOf(other)) == null);
+    for (String other : others) {
+      ByteBuf read = bufferOf(other);
+      assertThat((Object) WholeFrames.parse(read)).isNull();
+      assertThat(read.toString(ISO_8859_1)).isEqualTo(other);
+    }
   }
 
   private static List<String> everyStartOf(String whole) {
