@@ -5,9 +5,9 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
 import io.tenure.wire.BatchResult;
-import io.tenure.wire.Call;
+import io.tenure.wire.CallFields;
 import io.tenure.wire.Events;
-import io.tenure.wire.Reply;
+import io.tenure.wire.FlatMessage;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,6 +32,10 @@ final class DecodedSize {
   private DecodedSize() {}
 
   static long of(Message message) {
+    if (message instanceof FlatMessage flat) {
+      Message rare = flat.rareOrNull();
+      return flat.heapBytes() + (rare == null ? 0 : of(rare));
+    }
     int encodedBytes = message.getSerializedSize();
     boolean hasFewFields = encodedBytes - payloadBytes(message) <= UNCOUNTED_BYTES;
     return encodedBytes + (hasFewFields ? 0 : OBJECT_BYTES * objectsIn(message));
@@ -40,8 +44,7 @@ final class DecodedSize {
   /** The size of the fields that make an honest message large. Each is a single array. */
   private static int payloadBytes(Message message) {
     return switch (message) {
-      case Call call -> call.getArguments().size();
-      case Reply reply -> reply.getValue().size();
+      case CallFields rare -> rare.getCaller().getClaims().size();
       case Events events when events.getDataCount() > 0 -> events.getData(0).size();
       case BatchResult result ->
           result.getShares().size()
