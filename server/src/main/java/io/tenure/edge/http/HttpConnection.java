@@ -1,5 +1,7 @@
 package io.tenure.edge.http;
 
+import io.netty.channel.Channel;
+import io.tenure.edge.Answerable;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -61,6 +63,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   private ArrayDeque<FullHttpRequest> waiting;
 
   private ChannelHandlerContext context;
+  private Channel channel;
   private DirectSocket direct;
 
   /** Null if the connection has no timeouts. */
@@ -100,9 +103,14 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     return context;
   }
 
+  Channel channel() {
+    return channel;
+  }
+
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     this.context = context;
+    channel = context.channel();
     direct = holding.direct();
     direct.bypass(holding, this);
   }
@@ -239,29 +247,38 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
    * Returns what takes the result of the request that is being served. A call can outlast its
    * connection by seconds, and does not keep it in memory.
    */
-  Consumer<Result> expectAnswer() {
+  Answerable expectAnswer() {
     return expectAnswer(this::answer);
   }
 
   /** The same, for a route that makes the response itself. */
-  Consumer<Result> expectAnswer(Consumer<Result> responder) {
+  Answerable expectAnswer(Consumer<Result> responder) {
     expected = new Expectation(responder);
+    expected.isGone = inputEnded;
     return expected;
   }
 
-  private static final class Expectation implements Consumer<Result> {
+  private static final class Expectation implements Answerable {
     /** Null once the result has come. */
     private Consumer<Result> responder;
+
+    /** TCP does not tell whether a client has closed one side or both, so either counts. */
+    private boolean isGone;
 
     Expectation(Consumer<Result> responder) {
       this.responder = responder;
     }
 
     @Override
-    public void accept(Result result) {
+    public void answer(long tag, Result result) {
       Consumer<Result> taker = responder;
       responder = null;
       taker.accept(result);
+    }
+
+    @Override
+    public boolean isGone() {
+      return isGone;
     }
   }
 
@@ -270,6 +287,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     boolean isOut = expected != null && expected.responder != null;
     if (isOut) {
       expected.responder = _ -> ended.run();
+      expected.isGone = true;
     }
     expected = null;
     return isOut;
@@ -412,6 +430,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
       inputEnded = true;
+      if (expected != null) {
+        expected.isGone = true;
+      }
       closeIfDone();
     } else if (event instanceof ReadThrottle.BacklogEnded) {
       notifyIfAllAnswered();

@@ -1,5 +1,6 @@
 package io.tenure.edge.http;
 
+import io.tenure.edge.Answerable;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -51,7 +52,7 @@ final class RawBytes {
   }
 
   /** What takes the result of this request. */
-  static Consumer<Result> expectAnswer(HttpHeaders headers, HttpConnection client) {
+  static Answerable expectAnswer(HttpHeaders headers, HttpConnection client) {
     return headers.get(HttpHeaderNames.ACCEPT, "").contains(TYPE)
         ? client.expectAnswer(result -> answer(result, client))
         : client.expectAnswer();

@@ -56,6 +56,8 @@ final class Routes {
   private static final Pattern COMPRESSION =
       Pattern.compile("(?i)\\b(gzip|deflate|br|zstd|compress)\\b");
 
+  private static final HttpMethod[] METHODS_OF_CALLS = {POST, GET, HEAD};
+
   private static final SecureRandom UNGUESSABLE = new SecureRandom();
 
   final EventLoop loop;
@@ -108,7 +110,7 @@ final class Routes {
     String query = mark < 0 ? "" : uri.substring(mark + 1);
     SentPath.check(request, path);
     if (path.startsWith(OBJECTS)) {
-      serveObject(request, segmentsOf(path, OBJECTS), query, client);
+      serveObject(request, path, query, client);
       return;
     }
     if (otherProtocol.serves(uri)) {
@@ -116,13 +118,13 @@ final class Routes {
       return;
     }
     if (path.equals(NAMES)) {
-      access.admitAnyClient(request, client.context().channel());
+      access.admitAnyClient(request, client.channel());
       allow(request, POST);
       client.answer(edge().generateName(request.headers().get(HOME, ""), UNGUESSABLE));
       return;
     }
     if (path.equals(GENERATION)) {
-      access.admitAnyClient(request, client.context().channel());
+      access.admitAnyClient(request, client.channel());
       allow(request, GET, HEAD);
       client.answer(edge().describeGeneration());
       return;
@@ -276,46 +278,63 @@ final class Routes {
   private void serveOtherProtocol(FullHttpRequest request, HttpConnection client) throws Refusal {
     SocketProtocol.Target target = otherProtocol.targetOf(request.uri());
     try {
-      serveObject(request, new String[] {target.type(), target.name()}, target.query(), client);
+      serveSocket(request, clientsObject(target.type(), target.name()), target.query(), client);
     } catch (Refusal refusal) {
       otherProtocol.refuse(request, target, refusal, client);
     }
   }
 
-  private void serveObject(
-      FullHttpRequest request, String[] segments, String query, HttpConnection client)
+  private void serveObject(FullHttpRequest request, String path, String query, HttpConnection client)
       throws Refusal {
-    if (segments.length != 2 && segments.length != 3) {
+    int nameAt = path.indexOf('/', OBJECTS.length()) + 1;
+    int methodAt = nameAt == 0 ? 0 : path.indexOf('/', nameAt) + 1;
+    if (nameAt == 0 || (methodAt > 0 && path.indexOf('/', methodAt) >= 0)) {
       throw Refusal.badRequest(
           "the path is /v1/objects/{type}/{name}/{method}; write a slash in a name as %2F");
     }
+    String object =
+        clientsObject(
+            path.substring(OBJECTS.length(), nameAt - 1),
+            path.substring(nameAt, methodAt == 0 ? path.length() : methodAt - 1));
+    if (methodAt == 0) {
+      serveSocket(request, object, query, client);
+    } else {
+      serveCall(request, object, path.substring(methodAt), query, client);
+    }
+  }
+
+  private void serveSocket(FullHttpRequest request, String object, String query, HttpConnection client)
+      throws Refusal {
+    String home = Inputs.home(request.headers().get(HOME, ""));
+    Lane edge = edge();
+    Map<String, String> parameters = Inputs.parameters(query);
+    OptionalLong after = Inputs.after(parameters);
+    var socket =
+        otherProtocol.serves(request.uri())
+            ? otherProtocol.newSocket(request, client, flusher)
+            : new Socket(request, client, flusher, Inputs.wantsPresence(parameters));
+    socket.setHistory(edge, Inputs.generation(parameters));
+    socket.admitted(
+        access.admitSocket(request, parameters, object, client.channel(), crypto));
+    socket.setParameters(Inputs.socketParameters(parameters));
+    socket.seated(edge.join(object, home, after, socket));
+  }
+
+  private void serveCall(
+      FullHttpRequest request, String object, String rawMethod, String query, HttpConnection client)
+      throws Refusal {
     HttpHeaders headers = request.headers();
-    String object = clientsObject(segments[0], segments[1]);
     String home = Inputs.home(headers.get(HOME, ""));
     Lane edge = edge();
-    if (segments.length == 2) {
-      Map<String, String> parameters = Inputs.parameters(query);
-      OptionalLong after = Inputs.after(parameters);
-      var socket =
-          otherProtocol.serves(request.uri())
-              ? otherProtocol.newSocket(request, client, flusher)
-              : new Socket(request, client, flusher, Inputs.wantsPresence(parameters));
-      socket.setHistory(edge, Inputs.generation(parameters));
-      socket.admitted(
-          access.admitSocket(request, parameters, object, client.context().channel(), crypto));
-      socket.setParameters(Inputs.socketParameters(parameters));
-      socket.seated(edge.join(object, home, after, socket));
-      return;
-    }
-    CallerInfo caller = access.admitCall(request, object, client.context().channel());
-    allow(request, POST, GET, HEAD);
+    CallerInfo caller = access.admitCall(request, object, client.channel());
+    allow(request, METHODS_OF_CALLS);
     boolean isPost = request.method().equals(POST);
     String key = Inputs.key(headers.get(KEY));
     String bodyName = isPost ? headers.get(RawBytes.BODY) : null;
     var invocation =
         new Invocation(
             object,
-            Inputs.method(Inputs.decode(segments[2])),
+            Inputs.method(Inputs.decode(rawMethod)),
             isPost
                 ? argumentsOfPost(request, query, bodyName)
                 : Inputs.argumentsIn(query, headers.get(NULLS)),
@@ -327,7 +346,7 @@ final class Routes {
             spanFor(headers, edge.tracing()),
             Inputs.strings(isPost ? stringsOfPost(headers, bodyName) : headers.get(STRINGS)),
             bodyName == null ? "" : Inputs.decode(bodyName));
-    edge.call(client.share, invocation, RawBytes.expectAnswer(headers, client));
+    edge.call(client.share, invocation, RawBytes.expectAnswer(headers, client), 0);
   }
 
   private static ByteString argumentsOfPost(FullHttpRequest request, String query, String bodyName)

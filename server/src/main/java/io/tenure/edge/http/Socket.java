@@ -1,5 +1,7 @@
 package io.tenure.edge.http;
 
+import io.tenure.wire.CallBody;
+import io.tenure.edge.Answerable;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_EXTENSIONS;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_KEY;
@@ -63,7 +65,7 @@ import java.util.function.Consumer;
  * It speaks JSON; the protected methods let a subclass speak something else.
  */
 public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
-    implements Subscriber, DirectSocket.Reader, Handlers.OfWebSocket {
+    implements Subscriber, Answerable, DirectSocket.Reader, Handlers.OfWebSocket {
   /** Roomy, so that a call which is somewhat too large gets an error instead of a close. */
   private static final int MAX_FRAME_BYTES = 4 * Inputs.MAX_BODY_BYTES;
 
@@ -559,14 +561,15 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
 
     @Override
     public void proceed() {
-      receive(Unpooled.wrappedBuffer(text), caller);
+      if (!hasLeft) {
+        receive(Unpooled.wrappedBuffer(text), caller);
+      }
       countUnanswered(-1);
     }
 
     @Override
     public void refuse() {
-      answer(id, Result.SHED);
-      countUnanswered(-1);
+      answerCall(id, Result.SHED);
     }
   }
 
@@ -631,16 +634,45 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     countUnanswered(1);
     CallId id = frame.id;
     seat.call(
-        frame.method,
-        frame.arguments,
+        new CallBody.Writer().method(frame.method).key(frame.key).arguments(frame.arguments),
         frame.bytesArgument,
-        frame.key,
         caller,
         frame.traceparent,
-        result -> {
-          answer(id, result);
-          countUnanswered(-1);
-        });
+        id.text() == null ? this : new CallWithTextId(id),
+        id.number());
+  }
+
+  @Override
+  public final void answer(long id, Result result) {
+    answerCall(CallId.of(id), result);
+  }
+
+  @Override
+  public final boolean isGone() {
+    return hasLeft;
+  }
+
+  private final class CallWithTextId implements Answerable {
+    private final CallId id;
+
+    CallWithTextId(CallId id) {
+      this.id = id;
+    }
+
+    @Override
+    public void answer(long tag, Result result) {
+      answerCall(id, result);
+    }
+
+    @Override
+    public boolean isGone() {
+      return hasLeft;
+    }
+  }
+
+  private void answerCall(CallId id, Result result) {
+    answer(id, result);
+    countUnanswered(-1);
   }
 
   /** Makes a call that has no frame, and so no key, of its own. */

@@ -105,7 +105,7 @@ record WebRoute(Lane edge, AccessControl access, OriginPolicy origins, HttpConne
             caller,
             Routes.spanFor(headers, edge.tracing()));
     Refusal refusal = unlessPublic;
-    edge.call(client.share, invocation, client.expectAnswer(result -> answer(result, refusal)));
+    edge.call(client.share, invocation, client.expectAnswer(result -> answer(result, refusal)), 0);
   }
 
   private static String ownPath(String rest) throws Refusal {
