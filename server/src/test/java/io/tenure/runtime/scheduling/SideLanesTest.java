@@ -13,22 +13,24 @@ import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TestObject;
 import io.tenure.runtime.Ticket;
+import io.tenure.runtime.TurnTask;
 import io.tenure.runtime.Turns;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class SideLanesTest {
   private static final Outcome DONE = TestObject.returned("null");
 
   private static final class ManualLoop implements Loop {
-    private final Timers timers = new Timers();
+    private final TreeMap<Long, List<Runnable>> timers = new TreeMap<>();
     private long now;
 
     void pass(long nanos) {
       now += nanos;
-      for (Runnable due = timers.pollDue(now); due != null; due = timers.pollDue(now)) {
-        due.run();
+      while (!timers.headMap(now, true).isEmpty()) {
+        timers.pollFirstEntry().getValue().forEach(Runnable::run);
       }
     }
 
@@ -49,7 +51,7 @@ class SideLanesTest {
 
     @Override
     public void after(long delayNanos, Runnable task) {
-      timers.add(now, delayNanos, task);
+      timers.computeIfAbsent(now + delayNanos, _ -> new ArrayList<>()).add(task);
     }
   }
 
@@ -61,7 +63,7 @@ class SideLanesTest {
 
   private TurnExecution turn(String kind) {
     return new TurnExecution(
-        kind, Ticket.PLAIN, () -> DONE, answers::add, () -> answers.add("abandoned"));
+        TurnTask.of(kind, Ticket.PLAIN, () -> DONE, answers::add, () -> answers.add("abandoned")));
   }
 
   private void stallOnce(String kind) {
@@ -150,7 +152,7 @@ class SideLanesTest {
 
   private TurnExecution divertWithHabit(int habit) {
     var ticket = new Ticket(habit, loop.nanoTime(), 1, /* mayBeRefused= */ true);
-    var turn = new TurnExecution("mill", ticket, () -> DONE, answers::add, () -> {});
+    var turn = new TurnExecution(TurnTask.of("mill", ticket, () -> DONE, answers::add, () -> {}));
     assertThat(lanes.divert(turn)).isTrue();
     return turn;
   }
@@ -324,7 +326,7 @@ class SideLanesTest {
     int lost = 0;
     for (int minute = 0; minute < 24 * 60; minute++) {
       for (int i = 0; i < 100; i++) {
-        lanes.divert(new TurnExecution("stuck", aside, () -> DONE, _ -> {}, () -> {}));
+        lanes.divert(new TurnExecution(TurnTask.of("stuck", aside, () -> DONE, _ -> {}, () -> {})));
       }
       for (; !running.isEmpty(); lost++) {
         lanes.abandon(running.removeFirst());
