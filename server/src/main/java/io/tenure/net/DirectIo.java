@@ -1,15 +1,15 @@
 package io.tenure.net;
 
-import io.netty.channel.unix.Buffer;
-import io.netty.channel.IoEvent;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.IoEvent;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.Buffer;
 import java.nio.ByteBuffer;
 
 /**
@@ -63,7 +63,11 @@ final class DirectIo implements IoHandler {
   @Override
   public int run(IoHandlerContext loop) {
     int events = epoll.run(loop);
-    readBatch();
+    if (readyCount > 0) {
+      long begunNanos = System.nanoTime();
+      readBatch();
+      loop.reportActiveIoTime(System.nanoTime() - begunNanos);
+    }
     return events;
   }
 

@@ -35,9 +35,9 @@ import javax.net.ssl.SSLException;
  * over: half a message, a backlog, or bytes that the kernel has no room for. Nearly always a read
  * brings one whole message, and the kernel takes a whole write.
  *
- * <p>So a read is first offered to the {@link Reader}, and only what that
- * leaves goes down the pipeline. A write goes to the kernel, and only its rest goes down the pipeline. Order is kept
- * by one rule for each direction: once any bytes have entered the pipeline, all later ones follow
+ * <p>So a read is first offered to the {@link Reader}, and only what that leaves goes down the
+ * pipeline. A write goes to the kernel, and only its rest goes down the pipeline. Order is kept by
+ * one rule for each direction: once any bytes have entered the pipeline, all later ones follow
  * them, until the {@link Pipeline} says that it is empty again. Every limit on memory and time
  * therefore stays in the pipeline, since nothing is ever kept here.
  *
@@ -45,7 +45,7 @@ import javax.net.ssl.SSLException;
  */
 public final class DirectSocket implements EpollIoHandle {
   /** For a channel that is not a socket under epoll. It never reads or writes. */
-  public static final DirectSocket NONE = new DirectSocket(null, null);
+  public static final DirectSocket NONE = new DirectSocket(null, null, null);
 
   static final int MOST_READ_BYTES = 8 << 10;
 
@@ -85,7 +85,7 @@ public final class DirectSocket implements EpollIoHandle {
 
   private final EpollSocketChannel channel;
   private final Socket socket;
-  private DirectIo loop;
+  private final DirectIo loop;
   private Pipeline pipeline;
 
   /** Null while everything goes through the pipeline. */
@@ -97,16 +97,15 @@ public final class DirectSocket implements EpollIoHandle {
   private boolean holdsNoInput;
   private boolean holdsNoOutput;
 
-  private DirectSocket(EpollSocketChannel channel, Socket socket) {
+  private DirectSocket(EpollSocketChannel channel, Socket socket, DirectIo loop) {
     this.channel = channel;
     this.socket = socket;
+    this.loop = loop;
   }
 
-  /** A channel keeps its instance when it moves to another loop. */
   static DirectSocket attach(EpollSocketChannel channel, DirectIo loop) {
-    channel.attr(KEY).setIfAbsent(new DirectSocket(channel, (Socket) channel.fd()));
-    DirectSocket direct = of(channel);
-    direct.loop = loop;
+    var direct = new DirectSocket(channel, (Socket) channel.fd(), loop);
+    channel.attr(KEY).set(direct);
     return direct;
   }
 

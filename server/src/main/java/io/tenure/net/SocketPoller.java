@@ -194,7 +194,7 @@ final class SocketPoller implements Poller {
 
     @Override
     public void reportActiveIoTime(long nanos) {
-      servedNanos = nanos;
+      servedNanos += nanos;
     }
   }
 }

@@ -11,9 +11,9 @@ import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.deser.DeserializationContextExt;
 
 /**
- * A parser that its thread keeps for the next text, since making
- * one costs as much as parsing a small call. To Jackson the texts are a series of values, which it
- * can read one after another. One that has not come to the end of its text is not kept.
+ * A parser that its thread keeps for the next text, since making one costs as much as parsing a
+ * small call. To Jackson the texts are a series of values, which it can read one after another. One
+ * that has not come to the end of its text is not kept.
  */
 public final class ReusedParser extends UTF8StreamJsonParser {
   /** A longer text may have made the buffers grow. */

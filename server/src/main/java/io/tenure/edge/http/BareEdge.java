@@ -24,7 +24,7 @@ public final class BareEdge implements NodeControls {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        HttpServer.install(channel, routes, () -> routes);
+        HttpServer.install(channel, routes);
       }
     };
   }

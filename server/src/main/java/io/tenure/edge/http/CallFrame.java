@@ -1,24 +1,23 @@
 package io.tenure.edge.http;
 
-import tools.jackson.core.io.SerializedString;
-import java.util.stream.Stream;
-import io.tenure.api.spi.ReusedParser;
-import io.netty.buffer.ByteBufUtil;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.tenure.api.spi.ForgetfulJsonFactory;
+import io.tenure.api.spi.ReusedParser;
 import io.tenure.edge.Code;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.io.SerializedString;
 import tools.jackson.core.json.JsonFactory;
 
 /** What a client sent up a socket. The arguments are cut out as they are, for the host to read. */

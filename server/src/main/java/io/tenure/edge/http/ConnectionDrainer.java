@@ -3,7 +3,6 @@ package io.tenure.edge.http;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.Channel;
-import io.netty.channel.EventLoop;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -42,16 +41,14 @@ public final class ConnectionDrainer {
   private void ring(int wave) {
     for (Channel client : clients) {
       if (Math.floorMod(client.hashCode(), WAVES) <= wave) {
-        EventLoop loop = client.eventLoop();
-        loop.execute(() -> ringIfStillOn(loop, client));
+        client.eventLoop().execute(() -> ringIfOpen(client));
       }
     }
     listener.eventLoop().schedule(() -> ring(wave + 1), BELL_MILLIS, MILLISECONDS);
   }
 
-  /** One that is changing loops hears the next bell. */
-  private static void ringIfStillOn(EventLoop loop, Channel client) {
-    if (client.eventLoop().equals(loop) && client.isRegistered()) {
+  private static void ringIfOpen(Channel client) {
+    if (client.isRegistered()) {
       client.pipeline().fireUserEventTriggered(new Bell());
     }
   }

@@ -4,7 +4,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
-import io.netty.channel.EventLoop;
 import io.tenure.edge.metering.Holding;
 import java.time.Duration;
 import java.util.HashSet;
@@ -17,9 +16,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * Closes connections that are idle, and those that send a request or a frame too slowly. Either
  * kind would otherwise hold its place among the node's connections for ever.
  *
- * <p>Connections move between loops, so they have no timers of their own. Each has a deadline,
- * which one sweep a second compares with the count of sweeps. So a request reads no clock, and a
- * process that was frozen does not wake up and blame its clients.
+ * <p>Connections have no timers of their own. Each has a deadline, which one sweep a second
+ * compares with the count of sweeps. So a request reads no clock, and a process that was frozen
+ * does not wake up and blame its clients.
  *
  * <p>A sweep looks only at the connections that are filed as due. A deadline that is put off is not
  * filed again until its old time has come, so a busy connection is looked at once in an idle
@@ -75,8 +74,7 @@ final class ConnectionTimeouts {
         long deadline = guard.deadline;
         file(guard, Math.max(deadline, now));
         if (now > deadline) {
-          EventLoop loop = guard.channel.eventLoop();
-          loop.execute(() -> guard.expireIfStillOn(loop));
+          guard.channel.eventLoop().execute(guard::expireIfStillDue);
         }
       }
     }
@@ -129,9 +127,8 @@ final class ConnectionTimeouts {
       }
     }
 
-    /** One that is changing loops is looked at again in the next sweep. */
-    private void expireIfStillOn(EventLoop loop) {
-      if (channel.eventLoop().equals(loop) && channel.isRegistered() && sweeps.get() > deadline) {
+    private void expireIfStillDue() {
+      if (channel.isRegistered() && sweeps.get() > deadline) {
         expire();
       }
     }

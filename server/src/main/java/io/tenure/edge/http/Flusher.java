@@ -6,8 +6,8 @@ import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayDeque;
 
 /**
- * Writes to the connections of one event loop, after the work that is already waiting. A system call
- * pushes the loop's own code and data out of the processor's cache, so they are made in a row.
+ * Writes to the connections of one event loop, after the work that is already waiting. A system
+ * call pushes the loop's own code and data out of the processor's cache, so they are made in a row.
  *
  * <p>Each flush is a system call, so a big room takes tens of milliseconds. It is flushed in
  * slices, and between them the loop reads, and flushes what others have written meanwhile. A socket

@@ -1,14 +1,13 @@
 package io.tenure.edge.http;
 
-import io.tenure.edge.http.OwedFrame.Start;
-import io.tenure.edge.http.OwedFrame.Json;
 import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.ByteString;
 import io.tenure.edge.Event;
 import io.tenure.edge.Result;
 import io.tenure.edge.View;
-import java.nio.ByteBuffer;
+import io.tenure.edge.http.OwedFrame.Json;
+import io.tenure.edge.http.OwedFrame.Start;
 import java.util.Map;
 
 /** What goes down a socket. */
@@ -56,7 +55,8 @@ final class Frames {
 
   static Json view(View view) {
     return new Json(
-        "{\"t\":\"presence\",\"count\":" + view.count + ",\"peers\":", view.encodedBy(Frames::peers));
+        "{\"t\":\"presence\",\"count\":" + view.count + ",\"peers\":",
+        view.encodedBy(Frames::peers));
   }
 
   private static ByteString peers(View view) {

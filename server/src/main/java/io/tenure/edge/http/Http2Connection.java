@@ -136,7 +136,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
     stream.config().setAllocator(stream.parent().alloc());
     Client share = freeShares.isEmpty() ? new Client() : freeShares.pop();
     var own = new Holding(routes.holdings, STREAM_BYTES);
-    var requests = new HttpConnection(routes, () -> routes, own, share);
+    var requests = new HttpConnection(routes, own, share);
     openStreams++;
     streamHoldings.add(own);
     stream.pipeline().addLast(own, new Http2StreamCodec(), new BodyAggregator(), requests);

@@ -1,10 +1,9 @@
 package io.tenure.edge.http;
 
-import io.netty.channel.Channel;
-import io.tenure.edge.Answerable;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -17,6 +16,7 @@ import io.netty.handler.codec.PrematureChannelClosureException;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpUtil;
+import io.tenure.edge.Answerable;
 import io.tenure.edge.Client;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
@@ -27,13 +27,10 @@ import io.tenure.edge.metering.Holdings;
 import io.tenure.edge.metering.ReadThrottle;
 import io.tenure.loop.Fatal;
 import io.tenure.net.DirectSocket;
-import io.tenure.payload.BytesJson;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,9 +42,6 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     implements DirectSocket.Reader, Handlers.OfRequests {
   private static final Logger log = LoggerFactory.getLogger(HttpConnection.class);
 
-  /** Moving costs about as much as a request, so it is for connections that will stay. */
-  private static final int SERVED_BEFORE_MOVING = 4;
-
   /**
    * Closing an idle connection races with the client's next request, and saying so in a response
    * does not. So one that is in use gets half a second to send another.
@@ -57,7 +51,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   final Client share;
   public final Holding holding;
 
-  private final Supplier<Routes> wanted;
+  private final Routes routes;
 
   /** Null unless some request waits, so that an ordinary one does not have to fetch a queue. */
   private ArrayDeque<FullHttpRequest> waiting;
@@ -69,8 +63,6 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   /** Null if the connection has no timeouts. */
   private ConnectionTimeouts.Guard idleness;
 
-  private Routes routes;
-  private long served;
   private boolean busy;
   private boolean serving;
   private boolean closing;
@@ -86,16 +78,15 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   /** The response that waits for the loop's flush, or null. */
   private EncodedResponse owed;
 
-  HttpConnection(Routes routes, Supplier<Routes> wanted, Holding holding) {
-    this(routes, wanted, holding, new Client());
+  HttpConnection(Routes routes, Holding holding) {
+    this(routes, holding, new Client());
   }
 
-  HttpConnection(Routes routes, Supplier<Routes> wanted, Holding holding, Client share) {
+  HttpConnection(Routes routes, Holding holding, Client share) {
     super(false);
     this.share = share;
     this.holding = holding;
     this.routes = routes;
-    this.wanted = wanted;
   }
 
   @Override
@@ -348,7 +339,6 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
       rest.addListener(_ -> holding.addUnsent(-bytes));
       holding.report();
     }
-    served++;
     carryOn();
   }
 
@@ -368,7 +358,6 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     if (ending != Ending.CLOSE) {
       context.writeAndFlush(last).addListener(whenSent);
       holding.report();
-      served++;
       carryOn();
     } else {
       closing = true;
@@ -379,33 +368,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     }
   }
 
-  /** Between two requests no lane knows of the connection, so it can change to another loop. */
   private void carryOn() {
-    Routes next = served < SERVED_BEFORE_MOVING ? routes : wanted.get();
-    if (next == routes
-        || inputEnded
-        || holding.throttle.hasBacklog()
-        || waiting != null
-        || whenAllAnswered != null
-        || holding.hasUnsentBytes()) {
-      busy = false;
-      serveWaiting();
-    } else {
-      context.deregister().addListener(_ -> moveTo(next));
-    }
-  }
-
-  private void moveTo(Routes next) {
-    if (context.channel().isOpen()) {
-      holding.moveTo(next.holdings);
-      routes = next;
-      next.loop.register(context.channel()).addListener(_ -> arrived());
-    }
-  }
-
-  private void arrived() {
-    holding.report();
-    carryOn();
+    busy = false;
+    serveWaiting();
   }
 
   /**

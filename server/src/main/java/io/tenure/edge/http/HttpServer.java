@@ -12,16 +12,12 @@ import io.tenure.edge.Lane;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.metering.Holding;
 import io.tenure.edge.metering.Holdings;
-import io.tenure.edge.metering.LoopUsage;
-import io.tenure.loop.LoadSpreader;
 import io.tenure.net.Sockets;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Supplier;
 
 /** A node's HTTP port. */
 public final class HttpServer {
@@ -49,10 +45,6 @@ public final class HttpServer {
             .map(loop -> new Routes(node, lanes.get(loop), loop, budgets, otherProtocol))
             .toList();
     measure(routes.stream().map(each -> each.holdings).toList(), meters);
-    var spreader = new LoadSpreader(all.size());
-    if (all.size() > 1) {
-      LoopUsage.watch(all, spreader::observe);
-    }
     var drainer = new ConnectionDrainer();
     var guard = new PortGuard(node.httpSecurity());
     guard.start(all.getLast(), meters);
@@ -62,10 +54,9 @@ public final class HttpServer {
           protected void initChannel(Channel channel) {
             if (guard.admits(channel)) {
               drainer.watch(channel);
-              int home = all.indexOf(channel.eventLoop());
-              int lot = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
-              install(channel, routes.get(home), () -> routes.get(spreader.loopFor(home, lot)));
-              guard.protect(channel, routes.get(home));
+              Routes own = routes.get(all.indexOf(channel.eventLoop()));
+              install(channel, own);
+              guard.protect(channel, own);
             } else {
               channel.close();
             }
@@ -89,8 +80,7 @@ public final class HttpServer {
         .register(meters);
   }
 
-  /** {@code wanted} gives the routes of the loop on which the connection should now be. */
-  static void install(Channel channel, Routes routes, Supplier<Routes> wanted) {
+  static void install(Channel channel, Routes routes) {
     var holding = new Holding(routes.holdings);
     channel
         .pipeline()
@@ -98,6 +88,6 @@ public final class HttpServer {
             holding,
             holding.metered(new RequestDecoder(holding)),
             new BodyAggregator(),
-            new HttpConnection(routes, wanted, holding));
+            new HttpConnection(routes, holding));
   }
 }

@@ -1,16 +1,15 @@
 package io.tenure.edge.http;
 
-import io.tenure.edge.Answerable;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
+import io.tenure.edge.Answerable;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.payload.BytesJson;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -23,7 +22,8 @@ final class RawBytes {
 
   private static final String TYPE = "application/octet-stream";
   private static final byte[] FIRST_LINES =
-      EncodedResponse.bytesOf(EncodedResponse.firstLines(200, TYPE) + "x-content-type-options: nosniff\r\n");
+      EncodedResponse.bytesOf(
+          EncodedResponse.firstLines(200, TYPE) + "x-content-type-options: nosniff\r\n");
 
   private RawBytes() {}
 

@@ -1,6 +1,5 @@
 package io.tenure.edge.http;
 
-import io.tenure.payload.BytesJson;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -11,6 +10,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tenure.api.spi.ForgetfulJsonFactory;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
+import io.tenure.payload.BytesJson;
 import java.util.EnumMap;
 import java.util.Map;
 import tools.jackson.core.json.JsonFactory;
@@ -64,7 +64,8 @@ public final class Responses {
   private Responses() {}
 
   static EncodedResponse of(Result result) {
-    ByteString body = result.code() == Code.OK ? BytesJson.unmarked(result.value()) : problem(result);
+    ByteString body =
+        result.code() == Code.OK ? BytesJson.unmarked(result.value()) : problem(result);
     return EncodedResponse.of(FIRST_LINES.get(result.code()), result, body);
   }
 

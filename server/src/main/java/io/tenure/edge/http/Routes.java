@@ -284,8 +284,8 @@ final class Routes {
     }
   }
 
-  private void serveObject(FullHttpRequest request, String path, String query, HttpConnection client)
-      throws Refusal {
+  private void serveObject(
+      FullHttpRequest request, String path, String query, HttpConnection client) throws Refusal {
     int nameAt = path.indexOf('/', OBJECTS.length()) + 1;
     int methodAt = nameAt == 0 ? 0 : path.indexOf('/', nameAt) + 1;
     if (nameAt == 0 || (methodAt > 0 && path.indexOf('/', methodAt) >= 0)) {
@@ -303,8 +303,8 @@ final class Routes {
     }
   }
 
-  private void serveSocket(FullHttpRequest request, String object, String query, HttpConnection client)
-      throws Refusal {
+  private void serveSocket(
+      FullHttpRequest request, String object, String query, HttpConnection client) throws Refusal {
     String home = Inputs.home(request.headers().get(HOME, ""));
     Lane edge = edge();
     Map<String, String> parameters = Inputs.parameters(query);
@@ -314,8 +314,7 @@ final class Routes {
             ? otherProtocol.newSocket(request, client, flusher)
             : new Socket(request, client, flusher, Inputs.wantsPresence(parameters));
     socket.setHistory(edge, Inputs.generation(parameters));
-    socket.admitted(
-        access.admitSocket(request, parameters, object, client.channel(), crypto));
+    socket.admitted(access.admitSocket(request, parameters, object, client.channel(), crypto));
     socket.setParameters(Inputs.socketParameters(parameters));
     socket.seated(edge.join(object, home, after, socket));
   }

@@ -1,7 +1,5 @@
 package io.tenure.edge.http;
 
-import io.tenure.wire.CallBody;
-import io.tenure.edge.Answerable;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_EXTENSIONS;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_KEY;
@@ -40,6 +38,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import io.tenure.edge.Answerable;
 import io.tenure.edge.Code;
 import io.tenure.edge.Event;
 import io.tenure.edge.Lane;
@@ -54,8 +53,8 @@ import io.tenure.edge.metering.Holding;
 import io.tenure.edge.metering.Holdings;
 import io.tenure.edge.rooms.RoomMember;
 import io.tenure.net.DirectSocket;
+import io.tenure.wire.CallBody;
 import io.tenure.wire.CallerInfo;
-import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -573,7 +572,10 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     }
   }
 
-  /** The caller is the one that the socket spoke for when the frame arrived. The text must not be kept. */
+  /**
+   * The caller is the one that the socket spoke for when the frame arrived. The text must not be
+   * kept.
+   */
   protected void receive(ByteBuf text, CallerInfo caller) {
     var frame = new CallFrame();
     try {

@@ -1,6 +1,5 @@
 package io.tenure.edge.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
@@ -16,12 +15,10 @@ import io.tenure.edge.metering.Holding;
 import io.tenure.edge.metering.Holdings;
 import io.tenure.net.DirectSocket;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
- * Writes frames to one socket. They are encoded here rather than by Netty, so that a value is copied
- * only once, and all that a socket is owed in one pass goes out in one write.
+ * Writes frames to one socket. They are encoded here rather than by Netty, so that a value is
+ * copied only once, and all that a socket is owed in one pass goes out in one write.
  */
 public final class SocketWriter {
   private static final int MAX_BACKLOG_BYTES = 4 << 20;

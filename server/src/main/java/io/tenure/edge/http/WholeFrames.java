@@ -1,8 +1,8 @@
 package io.tenure.edge.http;
 
-import io.netty.buffer.Unpooled;
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -16,14 +16,13 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.tenure.net.DirectSocket;
-import io.tenure.net.ScratchAllocator;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Decodes what a {@link DirectSocket} has read, as far as that is whole messages of a WebSocket, each
- * in one frame that is not compressed. As with {@link WholeRequests}, all sockets of a thread share
- * one instance of the pipeline's decoder, which is replaced after anything else.
+ * Decodes what a {@link DirectSocket} has read, as far as that is whole messages of a WebSocket,
+ * each in one frame that is not compressed. As with {@link WholeRequests}, all sockets of a thread
+ * share one instance of the pipeline's decoder, which is replaced after anything else.
  */
 final class WholeFrames {
   private static final WebSocketDecoderConfig SETTINGS =

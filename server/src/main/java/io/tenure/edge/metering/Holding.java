@@ -46,7 +46,7 @@ public final class Holding extends ChannelDuplexHandler
 
   private final DecoderMeter decoderMeter = new DecoderMeter();
   private final int baseBytes;
-  private Holdings holdings;
+  private final Holdings holdings;
   private Holdings.Job job = Holdings.Job.NONE;
   private Channel channel;
   private DirectSocket direct = DirectSocket.NONE;
@@ -293,13 +293,6 @@ public final class Holding extends ChannelDuplexHandler
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
     release();
-  }
-
-  /** Call it on the loop that the connection is leaving, and {@link #report} on the next. */
-  public void moveTo(Holdings next) {
-    release();
-    throttle.moveTo(next.backlogs);
-    holdings = next;
   }
 
   @Override

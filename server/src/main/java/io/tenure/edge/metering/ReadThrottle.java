@@ -29,7 +29,7 @@ public final class ReadThrottle extends ChannelDuplexHandler {
   /** Enough for the frames that open a connection of HTTP/2, and for an ordinary request. */
   private static final int UNTIMED_STEPS = 12;
 
-  private BacklogQueue queue;
+  private final BacklogQueue queue;
   private ChannelHandlerContext context;
   private Supplier<Line> line = () -> Line.PIPELINING;
   private boolean isWanted = true;
@@ -118,12 +118,6 @@ public final class ReadThrottle extends ChannelDuplexHandler {
 
   public boolean hasBacklog() {
     return hasBacklog || hasDeferredRecords();
-  }
-
-  /** Call it on the loop that the connection is leaving, and {@link #setWanted} on the next. */
-  void moveTo(BacklogQueue next) {
-    queue.remove(this);
-    queue = next;
   }
 
   @Override

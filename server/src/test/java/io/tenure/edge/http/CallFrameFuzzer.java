@@ -1,10 +1,10 @@
 package io.tenure.edge.http;
 
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.ByteBuf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.tenure.fuzz.Piece;
 import io.tenure.fuzz.StrictJson;
 import java.util.Optional;
@@ -56,7 +56,8 @@ public final class CallFrameFuzzer {
     assertThat(call.required("t").stringValue()).isEqualTo("call");
     assertThat(frame.method).isEqualTo(call.required("method").stringValue());
     assertThat(frame.key).isEqualTo(call.hasNonNull("key") ? call.get("key").stringValue() : "");
-    assertThat((Object) StrictJson.require(frame.id.json().getBytes(UTF_8))).isEqualTo(call.get("id"));
+    assertThat((Object) StrictJson.require(frame.id.json().getBytes(UTF_8)))
+        .isEqualTo(call.get("id"));
     if (call.hasNonNull("args")) {
       assertThat((Object) StrictJson.require(frame.arguments.toByteArray()))
           .isEqualTo(call.get("args"));

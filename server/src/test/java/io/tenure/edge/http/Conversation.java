@@ -21,7 +21,7 @@ final class Conversation {
   Conversation(OneNode node) {
     this.node = node;
     var routes = node.routes(wire.channel.eventLoop(), Budgets.ofHeap());
-    HttpServer.install(wire.channel, routes, () -> routes);
+    HttpServer.install(wire.channel, routes);
   }
 
   /** Sends a request, such as {@code GET /path}, and lets no time pass. */

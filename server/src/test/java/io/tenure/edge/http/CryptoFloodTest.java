@@ -234,7 +234,7 @@ class CryptoFloodTest {
   }
 
   private Wire connect(Wire wire) {
-    HttpServer.install(wire.channel, routes, () -> routes);
+    HttpServer.install(wire.channel, routes);
     wire.channel
         .pipeline()
         .addFirst(

@@ -1,7 +1,5 @@
 package io.tenure.edge.http;
 
-import java.util.concurrent.Semaphore;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -30,10 +28,12 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
@@ -85,7 +85,7 @@ class DirectSocketTest {
         new ChannelInitializer<>() {
           @Override
           protected void initChannel(Channel channel) {
-            HttpServer.install(channel, routes, () -> routes);
+            HttpServer.install(channel, routes);
             guard.protect(channel, routes);
             channel.pipeline().addFirst(new UseCounter());
           }

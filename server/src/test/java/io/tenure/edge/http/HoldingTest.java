@@ -30,7 +30,7 @@ class HoldingTest {
     var node = new OneNode();
     var wire = new Wire();
     var routes = node.routes(wire.channel.eventLoop(), Budgets.ofHeap());
-    HttpServer.install(wire.channel, routes, () -> routes);
+    HttpServer.install(wire.channel, routes);
     wire.send(UPGRADE.getBytes(US_ASCII));
     node.loop.runFor(1000);
     wire.settle();
@@ -50,7 +50,7 @@ class HoldingTest {
     var node = new OneNode();
     var wire = new Wire();
     var routes = node.routes(wire.channel.eventLoop(), Budgets.ofHeap());
-    HttpServer.install(wire.channel, routes, () -> routes);
+    HttpServer.install(wire.channel, routes);
     var reads = new ReadCounter();
     wire.channel.pipeline().addFirst(reads);
     String begun = "POST /v1/objects/counter/c/add HTTP/1.1\r\nContent-Length: 8\r\n\r\n{\"by\"";

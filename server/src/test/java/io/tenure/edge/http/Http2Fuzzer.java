@@ -27,7 +27,7 @@ public final class Http2Fuzzer {
     var node = new OneNode();
     var wire = new Wire();
     var routes = node.routes(wire.channel.eventLoop(), Budgets.ofHeap());
-    HttpServer.install(wire.channel, routes, () -> routes);
+    HttpServer.install(wire.channel, routes);
     new PortGuard(HttpSecurity.OPEN).protect(wire.channel, routes);
     wire.send(PREFACE_AND_SETTINGS);
     for (Piece piece : pieces) {

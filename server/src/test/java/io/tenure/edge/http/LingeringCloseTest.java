@@ -25,7 +25,7 @@ class LingeringCloseTest {
     channel.freezeTime();
     var tiny = new ByteBudget(0, 100_000, 100_000);
     var routes = node.routes(channel.eventLoop(), new Budgets(tiny, tiny, tiny, tiny, tiny));
-    HttpServer.install(channel, routes, () -> routes);
+    HttpServer.install(channel, routes);
     send("POST /healthz HTTP/1.1\r\nContent-Length: 1000000\r\n\r\n" + "x".repeat(200_000));
     ByteBuf response = channel.readOutbound();
     assertThat(response.toString(ISO_8859_1)).startsWith("HTTP/1.1 429");

@@ -68,7 +68,7 @@ class PortGuardTest {
     var wire = new Wire();
     if (guard.admits(wire.channel)) {
       var routes = node.routes(wire.channel.eventLoop(), Budgets.ofHeap());
-      HttpServer.install(wire.channel, routes, () -> routes);
+      HttpServer.install(wire.channel, routes);
       guard.protect(wire.channel, routes);
       wire.send(opening.getBytes(ISO_8859_1));
     } else {

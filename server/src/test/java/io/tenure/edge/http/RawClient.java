@@ -40,7 +40,7 @@ final class RawClient {
   }
 
   private void install() {
-    HttpServer.install(channel, routes, () -> routes);
+    HttpServer.install(channel, routes);
     new PortGuard(HttpSecurity.OPEN).protect(channel, routes);
     channel
         .pipeline()

@@ -14,8 +14,22 @@ import org.junit.jupiter.api.Test;
 class RequestHeadersTest {
   private static final List<String> NAMES =
       List.of(
-          "Host", "host", "HOST", "a", "A", "b", "Content-Length", "content-length", "x-1", "x-2",
-          "a^", "a~", "", "a b", "Content\rLength", "\u00e9");
+          "Host",
+          "host",
+          "HOST",
+          "a",
+          "A",
+          "b",
+          "Content-Length",
+          "content-length",
+          "x-1",
+          "x-2",
+          "a^",
+          "a~",
+          "",
+          "a b",
+          "Content\rLength",
+          "\u00e9");
   private static final List<String> VALUES =
       List.of("", "1", "70000", "close", "Keep-Alive, Close", " a", "a\nb", "a\tb", "\u00e9");
 

@@ -24,7 +24,7 @@ class SlowDownloadTest {
   void connect() {
     till.post("/v1/objects/register/x/set", "{\"value\":\"" + "x".repeat(1_000_000) + "\"}");
     Routes routes = till.node.routes(wire.channel.eventLoop(), Budgets.ofHeap());
-    HttpServer.install(wire.channel, routes, () -> routes);
+    HttpServer.install(wire.channel, routes);
     guard.protect(wire.channel, routes);
   }
 

@@ -71,7 +71,7 @@ class StartGateTest {
 
   private String upgrade(String furtherHeader) {
     var routes = node.routes(wire.channel.eventLoop(), Budgets.ofHeap());
-    HttpServer.install(wire.channel, routes, () -> routes);
+    HttpServer.install(wire.channel, routes);
     return send(
         """
         GET /v1/objects/counter/c HTTP/1.1\r

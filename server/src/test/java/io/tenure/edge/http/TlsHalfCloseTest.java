@@ -47,7 +47,7 @@ class TlsHalfCloseTest {
     server.freezeTime();
     client.freezeTime();
     var routes = node.routes(server.eventLoop(), Budgets.ofHeap());
-    HttpServer.install(server, routes, () -> routes);
+    HttpServer.install(server, routes);
     TlsMeter.install(
         server, ServerCertificate.in(own).get().newHandler(server.alloc()), routes.crypto);
     client

@@ -32,7 +32,7 @@ final class Visit {
 
   private Visit() {
     var routes = node.routes(wire.channel.eventLoop(), Budgets.ofHeap());
-    HttpServer.install(wire.channel, routes, () -> routes);
+    HttpServer.install(wire.channel, routes);
     ChannelPipeline pipeline = wire.channel.pipeline();
     pipeline.addAfter(pipeline.context(RequestDecoder.class).name(), null, new RequestCounter());
   }

@@ -37,7 +37,7 @@ class WaitingCallsTokenTest {
     node.security = new HttpSecurity(Optional.empty(), access, ClientLimits.DEFAULTS);
     issuer = new TokenIssuer(secret, null, null);
     var routes = node.routes(wire.channel.eventLoop(), Budgets.ofHeap());
-    HttpServer.install(wire.channel, routes, () -> routes);
+    HttpServer.install(wire.channel, routes);
     send(
         1100,
         "GET /v1/objects/counter/c?access_token=%s HTTP/1.1\r\n%s\r\n"

@@ -19,7 +19,7 @@ class WaitingSocketTest {
   @BeforeEach
   void openASocketAndFillItsLimit() {
     var routes = node.routes(wire.channel.eventLoop(), Budgets.ofHeap());
-    HttpServer.install(wire.channel, routes, () -> routes);
+    HttpServer.install(wire.channel, routes);
     send(
         1100,
         """

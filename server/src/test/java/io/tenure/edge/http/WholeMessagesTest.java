@@ -1,6 +1,5 @@
 package io.tenure.edge.http;
 
-import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import static io.tenure.edge.http.RawClient.bytes;
 import static io.tenure.edge.http.RawClient.frame;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

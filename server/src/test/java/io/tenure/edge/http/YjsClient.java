@@ -27,7 +27,7 @@ final class YjsClient {
   /** It has a loop of its own, and so its own routes. */
   YjsClient(OneNode node, Budgets budgets, String query) {
     routes = node.routes(wire.channel.eventLoop(), budgets);
-    HttpServer.install(wire.channel, routes, () -> routes);
+    HttpServer.install(wire.channel, routes);
     String upgrade =
         """
         GET /yjs/room%s HTTP/1.1\r

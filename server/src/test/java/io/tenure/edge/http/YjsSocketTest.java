@@ -839,7 +839,7 @@ class YjsSocketTest {
   private void deleteRoom() {
     var wire = new Wire();
     var routes = node.routes(wire.channel.eventLoop(), budgets);
-    HttpServer.install(wire.channel, routes, () -> routes);
+    HttpServer.install(wire.channel, routes);
     wire.send("DELETE /v1/admin/objects/yjs/room HTTP/1.1\r\n\r\n".getBytes(ISO_8859_1));
     pass(100);
     wire.settle();
