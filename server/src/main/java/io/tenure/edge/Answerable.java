@@ -9,7 +9,10 @@ public interface Answerable {
   /** The tag is the one that came with the call. */
   void answer(long tag, Result result);
 
-  /** Whether the client seems to have gone. It may only have closed its half of the connection, so this refuses only a call that has had to wait for admission, and the refusal is still sent. */
+  /**
+   * Whether the client seems to have gone. It may only have closed its half of the connection, so
+   * this refuses only a call that has had to wait for admission, and the refusal is still sent.
+   */
   default boolean isGone() {
     return false;
   }

@@ -124,7 +124,8 @@ class LaneTest {
     postFor(/* isGone= */ true);
     lane.linkLost("one");
     loop.runFor(1500);
-    List.of("two", "three").forEach(it -> lane.receive(Address.host(it), Ping.getDefaultInstance()));
+    List.of("two", "three")
+        .forEach(it -> lane.receive(Address.host(it), Ping.getDefaultInstance()));
     hearRoster(Roster.newBuilder().setLastTenancy(1));
 
     Reply served = Reply.newBuilder().setId(calls().getLast().getId()).setStatus(Status.OK).build();
