@@ -13,7 +13,7 @@ A failover frees tens of thousands of calls at once, and seven mechanisms reacte
 | Giving way | Limited all of a lane's new work while its takeovers were slow |
 | Declining for lag, with its halves and its ramp | Sent objects on to the next host when one was a second behind. [A host that lacks CPU](slow-hosts.md) now hands over instead |
 | `Router`'s pacing of resends | Sent 64 calls again in each pass |
-| `Tenancy.startInSlices` | Started 64 turns in each pass |
+| `Tenancy.startInSlices` | Started 64 turns in each pass, with a check before every turn. Without any such rule a call waited behind 2,000 starts in `InheritanceTest`, so `Claims` now takes one answer to a look in each pass |
 | `Patience` | Let calls wait up to 4 s for admission while many were recovery |
 | The first three writes, and the class that a call carried | Let an edge guess which calls bring an object back. The host knows, and now decides |
 

@@ -1,5 +1,6 @@
 package io.tenure.node;
 
+import io.tenure.loop.CpuLoad;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
@@ -35,6 +36,9 @@ final class WarmUp {
   /** Replicas that take longer are waiting for their peers or an operator, and need no core. */
   private static final Duration LONGEST_WAIT_FOR_REPLICAS = Duration.ofSeconds(5);
 
+  /** With so many, the replicas and the rehearsal can run side by side. */
+  private static final int CORES_FOR_BOTH = 4;
+
   private static final Duration POLL = Duration.ofMillis(50);
 
   private final long startedNanos = System.nanoTime();
@@ -63,7 +67,8 @@ final class WarmUp {
   /**
    * Begins the rehearsal in the background.
    *
-   * @param areReplicasStarting the node's replicas get the cores first, so that they vote no later
+   * @param areReplicasStarting the node's replicas get scarce cores first, so that they vote no
+   *     later
    * @param realCalls how many calls of real clients the node has had
    */
   void start(BooleanSupplier areReplicasStarting, DoubleSupplier realCalls) {
@@ -72,10 +77,15 @@ final class WarmUp {
     }
   }
 
+  private static boolean hasCoresToSpare() {
+    return Runtime.getRuntime().availableProcessors() >= CORES_FOR_BOTH
+        && CpuLoad.current() != CpuLoad.FULL;
+  }
+
   private void run(BooleanSupplier areReplicasStarting, DoubleSupplier realCalls) {
     try {
       long polls = LONGEST_WAIT_FOR_REPLICAS.dividedBy(POLL);
-      while (polls-- > 0 && areReplicasStarting.getAsBoolean()) {
+      while (polls-- > 0 && !hasCoresToSpare() && areReplicasStarting.getAsBoolean()) {
         Thread.sleep(POLL);
       }
       try (var rehearsal = new Rehearsal()) {

@@ -92,9 +92,27 @@ final class Candidates {
         .or(
             () ->
                 crew.choose(object, isTimely)
-                    .or(() -> crew.choose(object, host -> isUsable(shard, host)))
+                    .or(() -> amongLateHosts(object, shard))
                     .map(host -> new Candidate(host, false)))
         .filter(candidate -> !hosts.isDown(candidate.host()));
+  }
+
+  /** A host that is still late keeps saying so, so the oldest such word is the likeliest stale. */
+  private Optional<String> amongLateHosts(String object, int shard) {
+    long oldestNanos =
+        context.layout().group(shard).getHostsList().stream()
+            .filter(host -> isUsable(shard, host))
+            .mapToLong(host -> nanosSinceLate(shard, host))
+            .max()
+            .orElse(0);
+    return context
+        .layout()
+        .crew(shard)
+        .choose(
+            object,
+            host ->
+                isUsable(shard, host)
+                    && nanosSinceLate(shard, host) >= oldestNanos - DECLINE_NANOS / 2);
   }
 
   private boolean isUsable(int shard, String host) {
@@ -105,11 +123,15 @@ final class Candidates {
   }
 
   private boolean isLate(int shard, String host) {
+    return nanosSinceLate(shard, host) < LATE_NANOS;
+  }
+
+  private long nanosSinceLate(int shard, String host) {
+    if (hosts.isFlapping(host)) {
+      return 0;
+    }
     Decline decline = declines.get(new Seat(shard, host));
-    return hosts.isFlapping(host)
-        || (decline != null
-            && decline.isLate()
-            && context.nanoTime() - decline.nanos() <= LATE_NANOS);
+    return decline != null && decline.isLate() ? context.nanoTime() - decline.nanos() : LATE_NANOS;
   }
 
   private boolean hasJustDeclined(int shard, String host) {

@@ -41,6 +41,9 @@ public final class Claims {
   /** A first claim may be put off for its name's proof, and a second for an heir. */
   private static final int PROMPT_REPEATS = 2;
 
+  /** About so many also start in one pass of the loop. */
+  private static final int OBJECTS_PER_LOOK = 128;
+
   record Wanted(
       Activation activation,
       Claim.Builder claim,
@@ -63,7 +66,10 @@ public final class Claims {
     int names;
   }
 
+  private record AnsweredLook(OpenLook look, BatchResult answer) {}
+
   private final Tenancy tenancy;
+  private final ArrayDeque<AnsweredLook> answers = new ArrayDeque<>(0);
   private final Set<OpenLook> openLooks = new LinkedHashSet<>();
 
   private final Map<String, WaitingKeys> keysOfClaims = new HashMap<>();
@@ -78,6 +84,7 @@ public final class Claims {
   private final Map<String, Sent> underWay = new HashMap<>();
 
   private final ClaimQueue<Wanted> queue;
+  private int startedInPass;
 
   Claims(Tenancy tenancy) {
     this.tenancy = tenancy;
@@ -167,7 +174,8 @@ public final class Claims {
         continue;
       }
       int names = 1 + wanted.keys().all().size();
-      if (look.names + names > Shares.MOST_NAMES_PER_LOOK) {
+      if (look.names + names > Shares.MOST_NAMES_PER_LOOK
+          || look.objects.size() == OBJECTS_PER_LOOK) {
         ask(look, areNew);
         look = new OpenLook();
       }
@@ -226,7 +234,33 @@ public final class Claims {
     tenancy.ask(
         Question.newBuilder().setLook(question),
         () -> openLooks.contains(look),
-        answer -> answered(look, answer.getLook()));
+        answer -> inTurn(look, answer.getLook()));
+  }
+
+  /**
+   * A failover brings many answers at once. Only a few are taken in each pass of the loop, so that
+   * other objects' calls do not wait for them all. That is as safe as an answer that comes late.
+   */
+  private void inTurn(OpenLook look, BatchResult answer) {
+    answers.add(new AnsweredLook(look, answer));
+    takeAnswers();
+  }
+
+  private void takeAnswers() {
+    while (!answers.isEmpty() && startedInPass < OBJECTS_PER_LOOK) {
+      if (startedInPass == 0) {
+        // A loop reads its sockets before it runs a timer, but not before it runs a further task.
+        tenancy.context().loop().after(1, this::beginPass);
+      }
+      AnsweredLook next = answers.remove();
+      startedInPass += next.look().objects.size();
+      answered(next.look(), next.answer());
+    }
+  }
+
+  private void beginPass() {
+    startedInPass = 0;
+    takeAnswers();
   }
 
   /** The answer lists the inherited leases and the forwards, in the order of the question. */
@@ -286,6 +320,7 @@ public final class Claims {
     gathered.clear();
     underWay.clear();
     openLooks.clear();
+    answers.clear();
     uncommitted.clear();
   }
 }
