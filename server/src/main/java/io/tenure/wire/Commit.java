@@ -378,6 +378,20 @@ public final class Commit {
       return this;
     }
 
+    /** A null value deletes the key. */
+    public Builder write(byte[] key, ByteString value) {
+      int part = out.begin(Integer.BYTES + key.length + (value == null ? 0 : value.size()));
+      if (value != null) {
+        out.addInt(key.length);
+      }
+      out.add(key, 0, key.length);
+      if (value != null) {
+        out.add(value);
+      }
+      out.end(part, value == null ? DELETE : WRITE);
+      return this;
+    }
+
     public Builder delete(ByteString key) {
       return add(DELETE, key);
     }

@@ -1,5 +1,7 @@
 package io.tenure.host.commit;
 
+import java.util.Collections;
+import java.util.ArrayDeque;
 import io.tenure.flow.Limiter;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,38 +40,82 @@ public final class OutputGate {
     }
   }
 
-  private final CommitStream stream;
+  /** The limiter is shared between threads, so it hears of the bytes in steps of this size. */
+  private static final int UNCOUNTED_BYTES = 8 << 10;
+
   private final BooleanSupplier tenancyIsValid;
-  private final TreeMap<Long, List<Output>> held = new TreeMap<>();
   private final Limiter limiter;
 
-  public OutputGate(CommitStream stream, BooleanSupplier tenancyIsValid, Limiter limiter) {
+  /** What waits only for the tenancy to be valid. */
+  private final ArrayDeque<Output> due = new ArrayDeque<>();
+
+  /** A ring with a list for each batch after {@link #appliedBatch}. The lists are used again. */
+  private List<List<Output>> byBatch = List.of();
+
+  private long appliedBatch;
+  private int waiting;
+  private long heldBytes;
+  private long countedBytes;
+
+  public OutputGate(BooleanSupplier tenancyIsValid, Limiter limiter) {
     this.limiter = limiter;
-    this.stream = stream;
     this.tenancyIsValid = tenancyIsValid;
   }
 
   /** Sends the output once this batch has been applied, and after those of earlier batches. */
   public void hold(long batch, Output output) {
-    boolean isClear = batch <= stream.lastApplied() && held.floorKey(batch) == null;
+    boolean isClear = batch <= appliedBatch && due.isEmpty();
     if (isClear && tenancyIsValid.getAsBoolean()) {
       output.send();
-    } else {
-      held.computeIfAbsent(batch, _ -> new ArrayList<>()).add(output);
-      limiter.addBytes(output.bytes());
+      return;
+    }
+    (batch <= appliedBatch ? due : listOf(batch)).add(output);
+    waiting++;
+    heldBytes += output.bytes();
+    if (heldBytes - countedBytes >= UNCOUNTED_BYTES) {
+      count();
     }
   }
 
+  private List<Output> listOf(long batch) {
+    if (batch - appliedBatch > byBatch.size()) {
+      int size = Integer.highestOneBit(Math.toIntExact(2 * (batch - appliedBatch)));
+      List<List<Output>> larger = new ArrayList<>(Collections.nCopies(size, null));
+      for (long each = appliedBatch + 1; each <= appliedBatch + size; each++) {
+        larger.set(
+            (int) each & (size - 1),
+            each <= appliedBatch + byBatch.size() ? listOf(each) : new ArrayList<>());
+      }
+      byBatch = larger;
+    }
+    return byBatch.get((int) batch & (byBatch.size() - 1));
+  }
+
   /** To be called whenever a batch has been applied. */
-  public void release() {
-    while (!held.isEmpty()
-        && held.firstKey() <= stream.lastApplied()
-        && tenancyIsValid.getAsBoolean()) {
-      for (Output output : held.pollFirstEntry().getValue()) {
-        limiter.addBytes(-output.bytes());
+  public void release(long lastAppliedBatch) {
+    for (; appliedBatch < lastAppliedBatch; appliedBatch++) {
+      moveToDue(listOf(appliedBatch + 1));
+    }
+    if (!due.isEmpty() && tenancyIsValid.getAsBoolean()) {
+      for (Output output = due.poll(); output != null; output = due.poll()) {
+        waiting--;
+        heldBytes -= output.bytes();
         output.send();
       }
+      count();
     }
+  }
+
+  private void moveToDue(List<Output> outputs) {
+    for (int i = 0; i < outputs.size(); i++) {
+      due.add(outputs.get(i));
+    }
+    outputs.clear();
+  }
+
+  private void count() {
+    limiter.addBytes(heldBytes - countedBytes);
+    countedBytes = heldBytes;
   }
 
   public boolean hasRoomFor(int outputBytes) {
@@ -77,12 +123,18 @@ public final class OutputGate {
   }
 
   public boolean isEmpty() {
-    return held.isEmpty();
+    return waiting == 0;
   }
 
   public void abandon() {
-    held.values().forEach(outputs -> outputs.forEach(Output::abandon));
-    held.clear();
-    limiter.addBytes(-limiter.bytes());
+    for (int ahead = 1; ahead <= byBatch.size(); ahead++) {
+      moveToDue(listOf(appliedBatch + ahead));
+    }
+    List<Output> all = List.copyOf(due);
+    all.forEach(Output::abandon);
+    due.clear();
+    waiting = 0;
+    heldBytes = 0;
+    count();
   }
 }

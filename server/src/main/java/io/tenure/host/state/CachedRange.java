@@ -20,16 +20,21 @@ import java.util.Arrays;
  * <p>Rows are only ever appended. When the array is full, the live rows move to a new one. So a
  * value that has been read never changes, and a copy of the range can share the array.
  *
+ * <p>The exception is a small value that is not an entry, such as a counter or a log's extent. It is
+ * copied when it is read, and overwritten where it lies unless the array is shared. Otherwise each
+ * such write would leave a new array for the collector to keep.
+ *
  * <p>A large value has a range to itself, and is not copied, since its commit holds it too.
  */
 public final class CachedRange {
   private static final int MOST_ENTRIES = 32;
   private static final int MOST_BYTES = 16 << 10;
   static final int MOST_COPIED_BYTES = 256 << 10;
+  private static final int MOST_OVERWRITTEN_BYTES = 32;
   private static final int OVERHEAD_BYTES = 80;
 
   /** A new array has this share to spare, so a byte that is written moves about so many others. */
-  private static final int SPARE_PARTS = 4;
+  private static final int SPARE_PARTS = 3;
 
   private static final int VALUE_LENGTH_START = Character.BYTES;
   private static final int KEY_START = VALUE_LENGTH_START + Integer.BYTES;
@@ -66,6 +71,9 @@ public final class CachedRange {
 
   private int liveBytes;
 
+  /** Whether another range may have the same array of rows. */
+  private boolean isShared;
+
   @SuppressWarnings("unused") // Written so that the compiler cannot leave the reads out.
   private int touched;
 
@@ -80,7 +88,7 @@ public final class CachedRange {
   }
 
   /** Reads the start of both arrays, to bring it into the processor's cache. */
-  int touch() {
+  public int touch() {
     return slots.length + rows.length;
   }
 
@@ -92,6 +100,13 @@ public final class CachedRange {
       sum += all[at];
     }
     touched = sum;
+  }
+
+  boolean endsAbove(byte[] key) {
+    byte[] limit = to;
+    return key.length > 0 && limit.length > 0 && key[0] != limit[0]
+        ? Byte.compareUnsigned(key[0], limit[0]) < 0
+        : Arrays.compareUnsigned(key, limit) < 0;
   }
 
   /** Returns null if there is no such key. */
@@ -118,16 +133,18 @@ public final class CachedRange {
   void addTo(Rows found, int index) {
     int start = startOf(index);
     int keyEnd = keyEnd(start);
-    if (largeValue == null) {
-      found.add(rows, start + KEY_START, keyEnd, keyEnd + valueLength(start));
+    if (largeValue == null && !mayBeOverwritten(start)) { found.add(rows, start + KEY_START, keyEnd, keyEnd + valueLength(start));
     } else {
-      found.add(UnsafeByteOperations.unsafeWrap(keyOf(index)), largeValue);
+      found.add(UnsafeByteOperations.unsafeWrap(keyOf(index)), valueAt(start));
     }
   }
 
   /** Returns false if the range has to be {@linkplain #splitFor split} first. */
   boolean tryToPut(byte[] key, ByteString value) {
     int index = indexOf(key);
+    if (index >= 0 && tryToOverwrite(startOf(index), value)) {
+      return true;
+    }
     boolean isLarge = value.size() > MOST_COPIED_BYTES;
     ByteString copied = isLarge ? ByteString.EMPTY : value;
     int rowBytes = KEY_START + key.length + copied.size();
@@ -158,6 +175,24 @@ public final class CachedRange {
     end += rowBytes;
     liveBytes = otherBytes + rowBytes;
     return true;
+  }
+
+  private boolean tryToOverwrite(int start, ByteString value) {
+    boolean fits =
+        !isShared
+            && largeValue == null
+            && valueLength(start) == value.size()
+            && mayBeOverwritten(start);
+    if (fits) {
+      value.copyTo(rows, keyEnd(start));
+    }
+    return fits;
+  }
+
+  private boolean mayBeOverwritten(int start) {
+    return valueLength(start) <= MOST_OVERWRITTEN_BYTES
+        && keyLength(start) > 0
+        && Byte.compareUnsigned(rows[start + KEY_START], LAZY_KEYS[0]) < 0;
   }
 
   void remove(byte[] key) {
@@ -212,6 +247,8 @@ public final class CachedRange {
     copy.lastBatch = lastBatch;
     copy.lastUsedTurn = lastUsedTurn;
     copy.rows = rows;
+    copy.isShared = true;
+    isShared = true;
     copy.largeValue = largeValue;
     copy.slots = slots;
     copy.end = rows.length;
@@ -247,6 +284,7 @@ public final class CachedRange {
       }
     }
     rows = packed;
+    isShared = false;
   }
 
   /** Returns -1 if there is no such key. */
@@ -282,8 +320,11 @@ public final class CachedRange {
   }
 
   private ByteString valueAt(int start) {
-    return largeValue != null
-        ? largeValue
+    if (largeValue != null) {
+      return largeValue;
+    }
+    return mayBeOverwritten(start)
+        ? ByteString.copyFrom(rows, keyEnd(start), valueLength(start))
         : UnsafeByteOperations.unsafeWrap(rows, keyEnd(start), valueLength(start));
   }
 

@@ -49,8 +49,8 @@ public final class StateCache {
   /** The others by their starts, or null. */
   private TreeMap<byte[], CachedRange> later;
 
-  /** What {@link #count} has found so far, in ranges that have not been written since. */
-  private List<RowCount> counts = List.of();
+  /** What {@link #count} has found so far, in ranges that have not been written since. Mostly null. */
+  private List<RowCount> counts;
 
   private int bytes;
   private int turn;
@@ -67,9 +67,9 @@ public final class StateCache {
     return bytes;
   }
 
-  /** Reads the start of the state, to bring it into the processor's cache. */
-  public int touch() {
-    return first == null ? 0 : first.touch();
+  /** The stretch at the lowest key, which nearly every turn reads, or null. */
+  public CachedRange first() {
+    return first;
   }
 
   /** Waits for all of a stretch's rows at once, whereas a reader would wait for each in turn. */
@@ -85,8 +85,11 @@ public final class StateCache {
 
   /** The stretch that has the key if the object does. Null if that is not known. */
   public CachedRange stretchAt(byte[] key) {
-    CachedRange stretch = orFirst(later == null ? null : later.floorEntry(key));
-    return stretch != null && compareUnsigned(key, stretch.to) < 0 ? used(stretch) : null;
+    if (first != null && first.endsAbove(key)) {
+      return used(first);
+    }
+    Map.Entry<byte[], CachedRange> found = later == null ? null : later.floorEntry(key);
+    return found != null && found.getValue().endsAbove(key) ? used(found.getValue()) : null;
   }
 
   private CachedRange stretchJustBelow(byte[] key) {
@@ -147,7 +150,7 @@ public final class StateCache {
   public RowCount count(ByteString from, ByteString to) {
     byte[] end = to.toByteArray();
     RowCount earlier =
-        counts.stream()
+        counts().stream()
             .filter(it -> it.from().equals(from) && compareUnsigned(border(it.to()), end) <= 0)
             .findAny()
             .orElse(new RowCount(from, from, 0));
@@ -157,7 +160,7 @@ public final class StateCache {
       CachedRange stretch = stretchAt(key);
       if (stretch == null) {
         var partial = new RowCount(from, ByteString.copyFrom(key), rows);
-        Stream<RowCount> others = counts.stream().filter(it -> !it.from().equals(from));
+        Stream<RowCount> others = counts().stream().filter(it -> !it.from().equals(from));
         counts = Stream.concat(others, Stream.of(partial)).toList();
         return partial;
       }
@@ -177,14 +180,17 @@ public final class StateCache {
   }
 
   private void forgetCounts(ByteString lowest, ByteString highest) {
-    if (!counts.isEmpty()) {
-      counts = counts.stream().filter(it -> !it.overlaps(lowest, highest)).toList();
-    }
+    List<RowCount> kept = counts().stream().filter(it -> !it.overlaps(lowest, highest)).toList();
+    counts = kept.isEmpty() ? null : kept;
+  }
+
+  private List<RowCount> counts() {
+    return counts == null ? List.of() : counts;
   }
 
   private void extendCounts(Page page) {
     counts =
-        counts.stream()
+        counts().stream()
             .map(
                 it ->
                     it.to().equals(page.getFrom())
@@ -207,9 +213,9 @@ public final class StateCache {
     write(write.copyOfKey(), write.hasValue() ? value : null, batch);
   }
 
-  private void write(byte[] key, ByteString value, long batch) {
-    if (!counts.isEmpty()) {
-      ByteString counted = ByteString.copyFrom(key);
+  /** A null value deletes the key. Nobody may change the key afterwards. */
+  public void write(byte[] key, ByteString value, long batch) {
+    if (counts != null) { ByteString counted = ByteString.copyFrom(key);
       forgetCounts(counted, counted);
     }
     CachedRange stretch = stretchAt(key);

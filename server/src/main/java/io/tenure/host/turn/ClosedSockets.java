@@ -47,7 +47,7 @@ public record ClosedSockets(long after, long last, List<DirectMessage> closes) {
    * are among its outputs.
    */
   public static ClosedSockets madeBy(Turn turn) {
-    Collection<Entry> writes = turn.writesFrom(StateKeys.CLOSED_SOCKETS);
+    List<Entry> writes = turn.isPlain() ? List.of() : turn.writesFrom(StateKeys.CLOSED_SOCKETS);
     if (writes.isEmpty()) {
       return null;
     }

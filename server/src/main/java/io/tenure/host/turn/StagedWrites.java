@@ -1,5 +1,6 @@
 package io.tenure.host.turn;
 
+import io.tenure.host.turn.TurnWrites.Write;
 import io.tenure.host.state.StateCache;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
@@ -22,35 +23,26 @@ public final class StagedWrites {
   private final long sequence;
 
   private final StateCache cache;
-  private final Iterator<Entry> remaining;
-  private final List<Entry> inOrder = new ArrayList<>();
-  private boolean hasLaterWrites;
+  private Write remaining;
 
-  StagedWrites(long sequence, StateCache copy, Iterator<Entry> writes) {
+  StagedWrites(long sequence, StateCache copy, Write first) {
     this.sequence = sequence;
     this.cache = copy;
-    this.remaining = writes;
+    this.remaining = first;
   }
 
   /** Returns whether that was the last slice. The turn must not be used until then. */
   public boolean stageSlice() {
-    for (int i = 0; i < WRITES_PER_SLICE && remaining.hasNext(); i++) {
-      Entry write = remaining.next();
-      inOrder.add(write);
-      cache.write(write, StateCache.NO_BATCH_YET);
+    for (int i = 0; i < WRITES_PER_SLICE && remaining != null; i++) {
+      add(remaining);
+      remaining = remaining.next;
     }
-    return !remaining.hasNext();
+    return remaining == null;
   }
 
-  /** For a row that the host adds to the turn after the last slice. */
-  void addLater(Entry write) {
-    hasLaterWrites = true;
-    cache.write(write, StateCache.NO_BATCH_YET);
-  }
-
-  /** All of the turn's writes in the order of their keys, or null if some came later. */
-  List<Entry> allWrites() {
-    return hasLaterWrites ? null : inOrder;
+  /** Also for a row that the host adds to the turn after the last slice. */
+  void add(Write write) {
+    cache.write(write.key, write.value, StateCache.NO_BATCH_YET);
   }
 
   /** The object's cache after this commit, or null if another commit has come between. */
