@@ -66,6 +66,13 @@ final class JavaObject extends UserObject {
     return failedRun(method.failures(), arguments, guarded, thrown);
   }
 
+  @Override
+  public int touch(int depth) {
+    // A turn on another thread may be changing the field. Finding the class reads the object.
+    Object known = target;
+    return known != null && (depth == 0 || known.getClass() != Object.class) ? 1 : 0;
+  }
+
   private Object argumentFor(Report report) {
     return switch (report.item()) {
       case Outgoing.Message message -> Invocations.undelivered(message, report.answer());

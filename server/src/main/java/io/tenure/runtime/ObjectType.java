@@ -100,5 +100,13 @@ public interface ObjectType {
   interface Instance {
     /** Runs the user's code, and lets nothing that it throws escape. */
     Outcome run(String method, Arguments arguments, TurnState state);
+
+    /**
+     * Reads what lies so many links from here, to bring it into the processor's cache. It runs none
+     * of the user's code, and the sum means nothing.
+     */
+    default int touch(int depth) {
+      return 0;
+    }
   }
 }

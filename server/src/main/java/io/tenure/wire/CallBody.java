@@ -118,6 +118,24 @@ public final class CallBody {
     return made != null ? made : (object = textBetween(0, methodAt));
   }
 
+  /** If it is, the body keeps this string as its own. */
+  public boolean isFor(String name) {
+    boolean isSame = name.length() == methodAt;
+    for (int i = 0; isSame && i < methodAt; i++) {
+      isSame = name.charAt(i) == text[i];
+    }
+    if (isSame) {
+      object = name;
+    }
+    // Beyond ASCII, the bytes are not the characters.
+    return isSame || name.equals(object());
+  }
+
+  /** Takes a string that equals its method, so that it need not make one. */
+  public void useMethod(String same) {
+    method = same;
+  }
+
   public String method() {
     String made = method;
     return made != null ? made : (method = textBetween(methodAt, keyAt));

@@ -423,12 +423,17 @@ public final class Commit {
     }
 
     /** At most once. */
-    public Builder setKey(KeyRecord record) {
+    public Builder setKey(KeyDraft record) {
       CommitKey.write(record, out);
-      if (CommitKey.hasRest(record)) {
-        rare().setRestOfKey(CommitKey.restOf(record));
+      KeyRecord rest = record.rest == null ? null : record.rest.build();
+      if (rest != null && rest.getSerializedSize() > 0) {
+        rare().setRestOfKey(rest);
       }
       return this;
+    }
+
+    public Builder setKey(KeyRecord record) {
+      return setKey(KeyDraft.of(record));
     }
 
     public RareParts.Builder rare() {

@@ -1,5 +1,6 @@
 package io.tenure.wire;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import static io.tenure.wire.PartBuffer.HEADER_BYTES;
 import static io.tenure.wire.PartBuffer.checkedEndOfCounted;
 import static io.tenure.wire.PartBuffer.endOf;
@@ -45,35 +46,21 @@ public final class CommitKey {
     return Commit.newBuilder().setKey(record).build().key();
   }
 
-  static void write(KeyRecord record, PartBuffer out) {
-    int part = out.begin(KEY + UUID_BYTES + record.getValue().size());
-    out.addLong(record.getFingerprint());
-    out.addLong(record.getRecordedMillis());
-    out.addInt(record.getStatusValue());
-    boolean isUuid = Keys.tryToPack(record.getKey(), out.bytes, out.size);
-    if (isUuid) {
-      out.size += UUID_BYTES;
+  static void write(KeyDraft record, PartBuffer out) {
+    int part = out.begin(KEY + UUID_BYTES + record.value.size());
+    out.addLong(record.fingerprint);
+    out.addLong(record.recordedMillis);
+    out.addInt(record.statusValue);
+    if (record.text == null) {
+      out.addLong(Long.reverseBytes(record.uuidHigh));
+      out.addLong(Long.reverseBytes(record.uuidLow));
     } else {
-      out.addCounted(record.getKey());
+      out.addCounted(record.text);
     }
-    out.add(record.getValue());
-    out.end(part, isUuid ? Commit.UUID_KEY : Commit.TEXT_KEY);
+    out.add(record.value);
+    out.end(part, record.text == null ? Commit.UUID_KEY : Commit.TEXT_KEY);
   }
 
-  /** It goes by the record's size, so that a field which is added needs no code here. */
-  static boolean hasRest(KeyRecord record) {
-    String key = record.getKey();
-    ByteString value = record.getValue();
-    int status = record.getStatusValue();
-    long millis = record.getRecordedMillis();
-    int usualBytes =
-        (key.isEmpty() ? 0 : 1 + CodedOutputStream.computeStringSizeNoTag(key))
-            + (record.getFingerprint() == 0 ? 0 : 1 + Long.BYTES)
-            + (status == 0 ? 0 : 1 + CodedOutputStream.computeEnumSizeNoTag(status))
-            + (value.isEmpty() ? 0 : 1 + CodedOutputStream.computeBytesSizeNoTag(value))
-            + (millis == 0 ? 0 : 1 + CodedOutputStream.computeUInt64SizeNoTag(millis));
-    return record.getSerializedSize() > usualBytes;
-  }
 
   /** Without the fields that have a place of their own. */
   public static KeyRecord.Builder restOf(KeyRecord record) {
@@ -124,6 +111,15 @@ public final class CommitKey {
     return isPacked() ? uuidHalf(0) >>> Short.SIZE : Keys.timeOf(text());
   }
 
+  /** Only if it {@link #isPacked}. */
+  public long uuidHigh() {
+    return uuidHalf(0);
+  }
+
+  public long uuidLow() {
+    return uuidHalf(1);
+  }
+
   private long uuidHalf(int which) {
     return Long.reverseBytes(longAt(bytes, at + KEY + which * Long.BYTES));
   }
@@ -152,6 +148,32 @@ public final class CommitKey {
   /** The record's fields that have no accessor here. It is mostly empty. */
   public KeyRecord rest() {
     return rest;
+  }
+
+  /** How many bytes {@link #copyTo} writes. */
+  public int copyBytes() {
+    return resultEnd() - at + Integer.BYTES + rest.getSerializedSize();
+  }
+
+  /** Writes its part, and then the length (4) and the bytes of its rest. */
+  public void copyTo(byte[] into, int start) {
+    var out = new PartBuffer(into, start);
+    out.add(bytes, at, resultEnd());
+    out.addInt(rest.getSerializedSize());
+    if (rest.getSerializedSize() > 0) {
+      out.add(rest);
+    }
+  }
+
+  /** A view of what this process has written with {@link #copyTo}. */
+  public static CommitKey readCopy(byte[] bytes, int start) {
+    int end = endOf(bytes, start);
+    try {
+      KeyRecord rest = KeyRecord.parser().parseFrom(bytes, end + Integer.BYTES, intAt(bytes, end));
+      return new CommitKey(bytes, start, rest);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UnreadableRecordException("the copy of a key's record is malformed", e);
+    }
   }
 
   public KeyRecord toRecord() {

@@ -41,6 +41,20 @@ public final class Hashes {
     return mix(hash);
   }
 
+  /** Another such hash, of the first so many bytes. */
+  public static long salted(long salt, byte[] bytes, int length) {
+    long hash = salt + length;
+    int at = 0;
+    for (; at <= length - Long.BYTES; at += Long.BYTES) {
+      hash = mix(hash ^ PartBuffer.longAt(bytes, at));
+    }
+    long tail = 0;
+    for (; at < length; at++) {
+      tail = tail << Byte.SIZE | Byte.toUnsignedLong(bytes[at]);
+    }
+    return mix(hash ^ tail);
+  }
+
   /** The finishing step of SplitMix64: every bit of the input reaches every bit of the output. */
   public static long mix(long value) {
     value = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;

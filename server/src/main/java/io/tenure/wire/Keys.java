@@ -1,5 +1,7 @@
 package io.tenure.wire;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.UUID;
 import java.util.Arrays;
 import java.util.HexFormat;
 
@@ -13,6 +15,7 @@ public final class Keys {
   private static final String SHAPE = "xxxxxxxx-xxxx-7xxx-Vxxx-xxxxxxxxxxxx";
   private static final int SAVED_WORK_LENGTH = 32;
   private static final int FIRST_DASH = 8;
+  private static final long DASHES = 1 << FIRST_DASH | 1 << 13 | 1 << 18 | 1 << 23;
   private static final int END_OF_TIME = 13;
 
   private static final byte UNFIT = -1;
@@ -73,22 +76,32 @@ public final class Keys {
     return bytes;
   }
 
-  /**
-   * Writes the 16 bytes of a UUIDv7 that is in small letters. For any other key it returns false,
-   * and what it has written means nothing.
-   */
-  static boolean tryToPack(String key, byte[] into, int start) {
-    if (timeOf(key) == NO_TIME) {
-      return false;
+  /** Null unless it is a UUIDv7 in small letters, which its 16 bytes can stand for. */
+  public static UUID packed(String key) {
+    return key.length() == SHAPE.length() ? packed(key.getBytes(UTF_8), 0) : null;
+  }
+
+  /** The same for the UTF-8 from this place to the end. */
+  public static UUID packed(byte[] text, int start) {
+    if (text.length - start != SHAPE.length()) {
+      return null;
     }
+    long high = 0;
+    long low = 0;
+    int signs = 0;
     int commonBits = -1;
-    for (int i = 0, at = 0; at < SHAPE.length(); i++, at += 2) {
-      at += SHAPE.charAt(at) == '-' ? 1 : 0;
-      commonBits &= key.charAt(at) & key.charAt(at + 1);
-      into[start + i] = (byte) (digitAt(key, at) << 4 | digitAt(key, at + 1));
+    for (int i = 0; i < SHAPE.length(); i++) {
+      byte actual = text[start + i];
+      byte value = VALUES[i * ASCII + (actual & (ASCII - 1))];
+      signs |= actual | value;
+      commonBits &= actual;
+      if ((DASHES >>> i & 1) == 0) {
+        high = high << 4 | low >>> (Long.SIZE - 4);
+        low = low << 4 | (value & 0xf);
+      }
     }
-    // Digits have the bit that makes a letter small.
-    return (commonBits & ('a' ^ 'A')) != 0;
+    // Digits and dashes have the bit that makes a letter small.
+    return signs >= 0 && (commonBits & ('a' ^ 'A')) != 0 ? new UUID(high, low) : null;
   }
 
   private static int digitAt(String key, int position) {

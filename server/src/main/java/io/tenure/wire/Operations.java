@@ -1,5 +1,6 @@
 package io.tenure.wire;
 
+import java.util.Arrays;
 import static io.tenure.wire.PartBuffer.HEADER_BYTES;
 import static io.tenure.wire.PartBuffer.checkedEndOf;
 import static io.tenure.wire.PartBuffer.checkedEndOfCounted;
@@ -152,14 +153,42 @@ public final class Operations {
     return allBits >= 0 || UnsafeByteOperations.unsafeWrap(bytes, from, to - from).isValidUtf8();
   }
 
-  /** The operations of one batch, in an array that the batch then takes over. */
+  /**
+   * The operations of one batch, in an array that the batch then shares. The next batch may go on in
+   * the rest of that array, since nothing that is finished is ever written again.
+   */
   public static final class Builder {
-    private final PartBuffer out;
+    private PartBuffer out;
+
+    /** Where the batch starts in the array, and where its last finished operation ends. */
+    private int start;
+
     private int finishedBytes;
     private int count;
 
     public Builder(int expectedBytes) {
       out = new PartBuffer(expectedBytes);
+    }
+
+    /** For a batch that has been built. The next gets a new array unless so many bytes are left. */
+    public void startNext(int leastBytes, int newBytes) {
+      if (out.bytes.length - finishedBytes < leastBytes) {
+        out = new PartBuffer(newBytes);
+        finishedBytes = 0;
+      }
+      start = finishedBytes;
+      count = 0;
+    }
+
+    /** Makes room at once, so that a large commit is not copied as it grows. */
+    public void expect(int moreBytes) {
+      if (moreBytes > out.bytes.length - finishedBytes) {
+        // The earlier batches stay behind.
+        out = new PartBuffer(Arrays.copyOfRange(out.bytes, start, finishedBytes), size());
+        finishedBytes -= start;
+        start = 0;
+        out.reserve(moreBytes);
+      }
     }
 
     /** The commit counts once it is given to {@link #endCommit}. Anything else drops it. */
@@ -210,12 +239,11 @@ public final class Operations {
       return count;
     }
 
-    public int size() {
-      return finishedBytes;
+    public int size() { return finishedBytes - start;
     }
 
     public ByteString build() {
-      return UnsafeByteOperations.unsafeWrap(out.bytes, 0, finishedBytes);
+      return UnsafeByteOperations.unsafeWrap(out.bytes, start, size());
     }
   }
 }

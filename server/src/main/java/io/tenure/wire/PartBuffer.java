@@ -38,6 +38,12 @@ final class PartBuffer {
     bytes = new byte[expectedBytes];
   }
 
+  /** It goes on in an array of which so much is in use. Nobody else may write the rest. */
+  PartBuffer(byte[] bytes, int size) {
+    this.bytes = bytes;
+    this.size = size;
+  }
+
   static int intAt(byte[] bytes, int at) {
     return (int) INTS.get(bytes, at);
   }

@@ -95,6 +95,16 @@ public abstract class CallingRequest extends KeyedRequest implements Turn.IdSour
   }
 
   @Override
+  public boolean involvesOthers() {
+    return calls != null || hasEarlierAttempt() || call.hasOrigin();
+  }
+
+  /** Whether {@link CallingTurn#resumed} may find anything. */
+  public boolean mayHaveEarlierCalls() {
+    return hasEarlierAttempt() || isSavedWork();
+  }
+
+  @Override
   public boolean mayHaveChangedOthers() {
     return earlierAttempt().getMayHaveChangedOthers()
         || (calls != null && calls.mayHaveChangedOthers());

@@ -26,10 +26,12 @@ public final class CommitStream {
   private static final int BATCH_OPERATIONS = 1000;
 
   /**
-   * A batch starts with room for as much as the last one had, up to this. It keeps that room while
-   * it is in flight, and no window counts what it has not used.
+   * Small batches share an array, which has room for several like the last one, up to this. No
+   * window counts the room that they have not used.
    */
-  private static final int MOST_EXPECTED_BYTES = 16 << 10;
+  private static final int MOST_SHARED_BYTES = 64 << 10;
+
+  private static final int BATCHES_PER_ARRAY = 8;
 
   public static final int WINDOW_BYTES = 8 << 20;
 
@@ -61,7 +63,7 @@ public final class CommitStream {
   private final long renewalNanos;
 
   private final Batch.Builder open;
-  private Operations.Builder operations = new Operations.Builder(0);
+  private final Operations.Builder operations = new Operations.Builder(0);
   private ExtraDelay delay = new ExtraDelay();
 
   private int openClears;
@@ -107,12 +109,14 @@ public final class CommitStream {
    * #endCommit}, unless the commit is to be dropped.
    *
    * @param clears how many ranges it will clear
+   * @param expectedBytes about how large it will be
    */
-  public Commit.Builder beginCommit(String object, int clears) {
+  public Commit.Builder beginCommit(String object, int clears, int expectedBytes) {
     if (openClears + clears > Limits.CLEARED_MAPS) {
       seal();
     }
-    return operations.beginCommit(object);
+    operations.expect(expectedBytes);
+ return operations.beginCommit(object);
   }
 
   /** The batch that carries a commit, and the commit as it lies in there. */
@@ -279,7 +283,12 @@ public final class CommitStream {
     assert inFlight.isEmpty() || inFlight.getLast().batch().getNumber() == batch.getNumber() - 1
         : "batches leave in the order of their numbers";
     open.clearOperations().setNumber(batch.getNumber() + 1);
-    operations = new Operations.Builder(Math.min(operations.size(), MOST_EXPECTED_BYTES));
+    int lastBytes = operations.size();
+    // An idle tenancy keeps no array, and a large batch's is not kept for the room at its end.
+    boolean isOrdinary = lastBytes > 0 && lastBytes <= MOST_SHARED_BYTES;
+    operations.startNext(
+        isOrdinary ? lastBytes : Integer.MAX_VALUE,
+        Math.min(lastBytes, MOST_SHARED_BYTES / BATCHES_PER_ARRAY) * BATCHES_PER_ARRAY);
     openClears = 0;
     openIsAwaited = false;
     lastSealedNanos = context.nanoTime();

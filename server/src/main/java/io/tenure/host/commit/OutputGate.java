@@ -16,6 +16,11 @@ public final class OutputGate {
   public interface Output {
     int bytes();
 
+    /** Reads a little of what sending needs, to bring it into the processor's cache. */
+    default int touch() {
+      return 0;
+    }
+
     void send();
 
     /** The tenancy has ended, and whether the batch was applied will never be known here. */
@@ -56,6 +61,9 @@ public final class OutputGate {
   private int waiting;
   private long heldBytes;
   private long countedBytes;
+
+  @SuppressWarnings("unused") // Written so that the compiler cannot leave the reads out.
+  private int touched;
 
   public OutputGate(BooleanSupplier tenancyIsValid, Limiter limiter) {
     this.limiter = limiter;
@@ -107,9 +115,13 @@ public final class OutputGate {
   }
 
   private void moveToDue(List<Output> outputs) {
+    // They have been out of use for a round trip. Here their waits for memory overlap.
+    int sum = 0;
     for (int i = 0; i < outputs.size(); i++) {
-      due.add(outputs.get(i));
+      sum += outputs.get(i).touch();
     }
+    touched = sum;
+    for (int i = 0; i < outputs.size(); i++) { due.add(outputs.get(i)); }
     outputs.clear();
   }
 

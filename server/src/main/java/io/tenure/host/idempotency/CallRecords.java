@@ -1,5 +1,7 @@
 package io.tenure.host.idempotency;
 
+import java.util.UUID;
+import io.tenure.wire.KeyDraft;
 import com.google.protobuf.ByteString;
 import io.tenure.host.reply.Replies;
 import io.tenure.runtime.outgoing.TurnClock;
@@ -50,18 +52,16 @@ public final class CallRecords {
    * The record with this call's number, if it must take that before its answer is repeated.
    * Otherwise null.
    */
-  public static KeyRecord renumbered(KeyedRequest request, KeyRecord first, long wallMillis) {
+  public static KeyDraft renumbered(KeyedRequest request, KeyRecord first, long wallMillis) {
     ObjectOrigin origin = request.call.getOrigin();
     if (!isFailure(first) || !origin.getIsSavedWork() || !isLater(request, first)) {
       return null;
     }
-    return first.toBuilder()
-        .setKey(request.call.getKey())
+    return KeyDraft.of(first.toBuilder().setKey(request.call.getKey())
         .clearMarkerKey()
         .clearFiledMillis()
         .setCallNumber(origin.getCallNumber())
-        .setRecordedMillis(wallMillis)
-        .build();
+        .setRecordedMillis(wallMillis).build());
   }
 
   /**
@@ -89,17 +89,26 @@ public final class CallRecords {
   }
 
   /** The record of a reply, with what further attempts under the key need to know. */
-  public static KeyRecord of(KeyedRequest request, Reply.Builder reply, long wallMillis) {
-    KeyRecord.Builder record =
-        KeyRecord.newBuilder()
-            .setStatus(reply.getStatus())
-            .setKey(request.call.getKey())
-            .setFingerprint(Fingerprints.of(request.call))
-            .setValue(reply.getValue())
-            .setUnknownTokenHash(request.call.getUnknownTokenHash())
-            .setHasOutlivedKey(reply.getHasOutlivedKey())
-            .setRefusalOfNames(reply.getRefusalOfNames())
-            .setRecordedMillis(wallMillis);
+  public static KeyDraft of(KeyedRequest request, Reply.Builder reply, long wallMillis) {
+    long fingerprint = Fingerprints.of(request.call);
+    var record = new KeyDraft(fingerprint, reply.getStatus().getNumber(), reply.getValue(), wallMillis);
+    UUID packed = request.packedKey;
+    if (packed == null) {
+      record.setKey(request.call.getKey());
+    } else {
+      record.setKey(packed.getMostSignificantBits(), packed.getLeastSignificantBits());
+    }
+    if (request.involvesOthers() || request.call.getUnknownTokenHash() != 0) {
+      addRest(request, reply, record.rest());
+    }
+    return record;
+  }
+
+  private static void addRest(KeyedRequest request, Reply.Builder reply, KeyRecord.Builder record) {
+    record
+        .setUnknownTokenHash(request.call.getUnknownTokenHash())
+        .setHasOutlivedKey(reply.getHasOutlivedKey())
+        .setRefusalOfNames(reply.getRefusalOfNames());
     ObjectOrigin origin = request.call.getOrigin();
     if (origin.hasCallNumber()) {
       List<Long> readings = origin.getClockReadingsList();
@@ -113,7 +122,7 @@ public final class CallRecords {
     }
     record.setHasChainedKeys(request.mayHaveChangedOthers() && request.hasUsedChainedKeys());
     record.setHasNamedKeys(request.mayHaveChangedOthers() && request.hasNamedKeys());
-    return record.setMayHaveChangedOthers(request.mayHaveChangedOthers()).build();
+    record.setMayHaveChangedOthers(request.mayHaveChangedOthers());
   }
 
   /**
@@ -121,15 +130,14 @@ public final class CallRecords {
    * short, a further attempt learns from it that other objects may have been changed. It is null
    * for saved work, which has no client to tell.
    */
-  public static KeyRecord unfinished(KeyedRequest request, long wallMillis) {
+  public static KeyDraft unfinished(KeyedRequest request, long wallMillis) {
     if (!request.isKeyed() || request.call.getOrigin().getIsSavedWork()) {
       return null;
     }
     Reply.Builder cutShort = Replies.error(Status.CALLEE_TIMED_OUT, "the turn was cut short");
-    return of(request, cutShort, wallMillis).toBuilder()
-        .setIsUnfinished(true)
-        .setMayHaveChangedOthers(true)
-        .build();
+    KeyDraft record = of(request, cutShort, wallMillis);
+ record.rest().setIsUnfinished(true).setMayHaveChangedOthers(true);
+ return record;
   }
 
   private static boolean isLater(KeyedRequest request, KeyRecord first) {

@@ -66,6 +66,19 @@ public final class KeyCheck {
     return largestResultBytes;
   }
 
+  /**
+   * Whether the call's key is later than all that this object has had, and not too old. All forms of
+   * a key carry the same time, so none of them can have been used.
+   */
+  public boolean isCertainlyNew(KeyedRequest request, long oldestFreshMillis) {
+    long millis = request.keyMillis();
+    return millis != Keys.NO_TIME
+        && millis > newestRecentMillis
+        && millis > newestStoredMillis
+        && millis >= oldestFreshMillis
+        && oldKeys == null;
+  }
+
   /** Returns null if storage has to be asked, or has been and has not answered yet. */
   public FoundKey check(KeyedRequest request, RecentKeys recent, long horizonMillis) {
     FoundKey own = checkSpellings(request, recent, horizonMillis);
@@ -125,10 +138,8 @@ public final class KeyCheck {
       RecentKeys recent,
       long horizonMillis) {
     FoundKey own = checkKey(request, keys.getKey(), millis, stored, recent, horizonMillis);
+    if (own == null || !keys.hasRivalKey() || isAnswerTo(request, own)) { return own; }
     String rivalKey = keys.getRivalKey();
-    if (own == null || rivalKey.isEmpty() || isAnswerTo(request, own)) {
-      return own;
-    }
     FoundKey rival = checkKey(request, rivalKey, millis, storedRival, recent, horizonMillis);
     if (rival == null) {
       return null;

@@ -1,5 +1,6 @@
 package io.tenure.host.idempotency;
 
+import java.util.UUID;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallLog;
@@ -13,6 +14,9 @@ public abstract class KeyedRequest {
   /** Null unless a client has written its key in quotes or in capitals. */
   public final UsualSpelling usualSpelling;
 
+  /** Null unless the key is a UUIDv7 in small letters. */
+  final UUID packedKey;
+
   private volatile boolean hasRandomId;
   private volatile String standInKey;
   private volatile String decoyKey;
@@ -21,7 +25,15 @@ public abstract class KeyedRequest {
 
   protected KeyedRequest(Call call) {
     this.call = call;
-    this.usualSpelling = UsualSpelling.of(call);
+    this.packedKey = Keys.packed(call.body().text(), call.body().keyAt());
+    // With a caller, the key that was sent may be another one.
+    this.usualSpelling = packedKey != null && call.isPlain() ? null : UsualSpelling.of(call);
+  }
+
+  protected final long timeOfKey() {
+    return packedKey != null
+        ? packedKey.getMostSignificantBits() >>> Short.SIZE
+        : Keys.timeOf(call.getKey());
   }
 
   /** Whether the key is looked up and the outcome recorded. */
@@ -65,6 +77,9 @@ public abstract class KeyedRequest {
 
   public abstract boolean isAnswered();
 
+  /** Whether it comes from an object, or this attempt or an earlier one has called any. */
+  public abstract boolean involvesOthers();
+
   /** Whether this attempt or an earlier one has made a call that cannot be rolled back. */
   public abstract boolean mayHaveChangedOthers();
 
@@ -93,6 +108,11 @@ public abstract class KeyedRequest {
   /** What unfinished attempts under its key have noted of their plain calls. It is mostly empty. */
   public KeyRecord earlierAttempt() {
     return earlierAttempt;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  protected final boolean hasEarlierAttempt() {
+    return earlierAttempt != KeyRecord.getDefaultInstance();
   }
 
   /** The log goes into each further record that leaves the key free. */

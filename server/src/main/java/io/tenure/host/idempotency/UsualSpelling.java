@@ -34,7 +34,7 @@ public final class UsualSpelling {
 
   /** Returns null unless the key is a client's, and is written in an unusual way. */
   public static UsualSpelling of(Call call) {
-    if (call.getEdgeKey() || call.hasOrigin()) {
+    if (call.getEdgeKey() || call.hasOrigin() || !call.body().hasKey()) {
       return null;
     }
     String sent = KeySpellings.sentIn(call);
@@ -52,10 +52,6 @@ public final class UsualSpelling {
     return request.usualSpelling == null ? request.call : request.usualSpelling.keys;
   }
 
-  /** The time that is carried by the key of a record which was made for this request. */
-  public static long timeOf(KeyedRequest request, KeyRecord record) {
-    return request.usualSpelling == null ? request.keyMillis() : Keys.timeOf(record.getKey());
-  }
 
   /** Asks storage afresh. {@code find} takes a key, and what to do with the answer. */
   public void lookUp(BiConsumer<String, Consumer<FoundKey>> find) {

@@ -41,11 +41,16 @@ public final class TenancyClock {
 
   /** Any thread may ask. */
   public boolean isValid() {
+    return isValidAt(clocks.nanoTime());
+  }
+
+  /** For a caller that has just read the monotonic clock itself. */
+  public boolean isValidAt(long nowNanos) {
     SendTime since = renewal;
     long wallPassedMillis = clocks.wallMillis() - since.wallMillis();
     // A wall clock that has been set back to before the renewal could hide a suspension.
     boolean wallClockAgrees = wallPassedMillis >= 0 && wallPassedMillis < reliedOnMillis;
-    return wallClockAgrees && clocks.nanoTime() - since.nanos() < reliedOnNanos;
+    return wallClockAgrees && nowNanos - since.nanos() < reliedOnNanos;
   }
 
   public long renewedNanos() {

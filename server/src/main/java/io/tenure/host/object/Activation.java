@@ -71,7 +71,7 @@ public final class Activation extends Resident
   private TurnRunner runner;
 
   /** The type as one jar has it, from its first use here to the release. Null until then. */
-  private ObjectType type;
+  private HostedType type;
 
   /** The latest version of the host's code that is known to have that very type for this object. */
   private CodeVersion version;
@@ -120,9 +120,13 @@ public final class Activation extends Resident
         || runner.woundWait().passesQueue(request);
   }
 
-  /** Reads a little of all that a turn needs, for the {@link Prefetcher}. The sum means nothing. */
-  int touch() {
-    return object.length() + (live == null ? 0 : live.touch());
+  /**
+   * Reads a little of what a turn needs so many links from here, for the {@link Prefetcher}. The sum
+   * means nothing.
+   */
+  int touch(int depth) {
+    int own = depth == 0 ? object.hashCode() + chargedBytes : depth == 1 ? object.length() : 0;
+    return own + (live == null ? 0 : live.touch(depth));
   }
 
   public boolean isGranted() {
@@ -218,11 +222,22 @@ public final class Activation extends Resident
   /** Every call here is checked against this type, and runs on it. */
   @Override
   public ObjectType type() {
+    return hostedType().code;
+  }
+
+  private HostedType hostedType() {
     if (type == null) {
       version = tenancy.shared.fence().present();
-      type = typeIn(version);
+      type = tenancy.shared.types().of(version, object);
     }
     return type;
+  }
+
+  /** Its type if that is known to be the one in the host's present code, and otherwise null. */
+  public HostedType presentType() {
+    return type != null && !retiring && tenancy.shared.fence().present().equals(version)
+        ? type
+        : null;
   }
 
   /**
@@ -253,7 +268,7 @@ public final class Activation extends Resident
 
   /** Whether the host's jars have been replaced since this activation first used them. */
   public boolean hasOutdatedType() {
-    return type != null && !type.equals(typeIn(tenancy.shared.fence().present()));
+    return type != null && !type.code.equals(typeIn(tenancy.shared.fence().present()));
   }
 
   private ObjectType typeIn(CodeVersion code) {
@@ -329,6 +344,19 @@ public final class Activation extends Resident
         .nowMillis(tenancy.shard(), tenancy.keyClock().getNowMillis());
   }
 
+  /** Whether neither a quarantine nor a hook for presence can keep its code from running. */
+  boolean isUnhindered() {
+    return !live.hasStrikes() && !hostedType().hasPresenceHook;
+  }
+
+  /** The turn saves the strike. */
+  void strike(Outcome.Harmed harm, Turn turn) {
+    tenancy.shared.strikes().increment();
+    live.setQuarantine(
+        live.quarantine().after(harm, tenancy.keyClock().getNowMillis(), tenancy.nanoTime()), turn);
+    live.quarantine().logTermOf(object);
+  }
+
   Optional<Outcome> quarantineRefusal() {
     return live.quarantine().strikes().getTermMillis() == 0
         ? Optional.empty()
@@ -382,7 +410,7 @@ public final class Activation extends Resident
 
   private float recentCallsAt(long nowNanos) {
     long periods = (nowNanos >> PERIOD_BITS) - (lastCalledNanos() >> PERIOD_BITS);
-    return Math.scalb(recentCalls, -Math.clamp(periods, 0, Integer.MAX_VALUE));
+    return periods <= 0 ? recentCalls : recentCalls / (1L << Math.min(periods, Long.SIZE - 2));
   }
 
   /**
@@ -431,7 +459,7 @@ public final class Activation extends Resident
     called = true;
     isKnownAtHome |= !(request.work instanceof Work.Ring);
     long beforeNanos = lastUsedNanos;
-    long nowNanos = tenancy.nanoTime();
+    long nowNanos = beforeNanos + Math.max(0, tenancy.passNanos() - beforeNanos);
     recentCalls = recentCallsAt(nowNanos) + 1;
     lastUsedNanos = nowNanos;
     if (attached.usedSinceCallNanos != 0) {
@@ -447,7 +475,7 @@ public final class Activation extends Resident
    * as after a handover.
    */
   boolean awaitsFirstPresence() {
-    if (attached.presence == null && type().hasHook(ObjectType.PRESENCE_HOOK)) {
+    if (attached.presence == null && hostedType().hasPresenceHook) {
       tenancy.shared.context().loop().execute(this::tellPresence);
       return true;
     }
@@ -455,7 +483,7 @@ public final class Activation extends Resident
   }
 
   private void tellPresence() {
-    if (!closed && type().hasHook(ObjectType.PRESENCE_HOOK)) {
+    if (!closed && hostedType().hasPresenceHook) {
       attach().presence =
           attached.presence != null
               ? attached.presence
@@ -466,7 +494,7 @@ public final class Activation extends Resident
 
   public void enqueue(Request request) {
     tenancy.shared.memory().woken(this);
-    request.bind(type());
+    request.bind(hostedType());
     runner().add(request, lastUsedNanos);
     if (isGranted()) {
       advance();
@@ -541,7 +569,7 @@ public final class Activation extends Resident
     cameBackAfter(wallMillis - grant.getLease().getNewestKeyMillis());
     if (InterruptedAlarm.isPossibleIn(grant.getLease(), wallMillis)) {
       Request turn = InterruptedAlarm.turnFor(object, grant.getLease());
-      turn.bind(type());
+      turn.bind(hostedType());
       runner().waiting.addFirst(turn, tenancy.nanoTime());
     }
     runner().granted(live);
@@ -559,6 +587,10 @@ public final class Activation extends Resident
 
   @Override
   public void hibernate() {
+    if (isGranted() && !hasCalls() && live.lastBatch() > tenancy.lastAppliedBatch()) {
+      // Once its writes have been applied, more of its state can be let go.
+      onceDurable(OutputGate.Output.running(this::joinIdleIfFree));
+    }
     if (isGranted() && !hasCalls() && live.hibernate(tenancy.lastAppliedBatch())) {
       tenancy.shared.hibernations().increment();
       account();
@@ -621,7 +653,7 @@ public final class Activation extends Resident
 
   /** Answers the calls that are past their deadline, without running them. */
   public void dropExpired() {
-    if (hasCalls() && runner.dropExpired()) {
+    if (hasCalls() && new Expiry(runner).dropExpired()) {
       advance();
     }
   }
@@ -661,10 +693,6 @@ public final class Activation extends Resident
     rest();
   }
 
-  /** Its writes may have been applied, and then more of its state can be let go. */
-  public void outputSent() {
-    joinIdleIfFree();
-  }
 
   /** Starts the next call, unless something has to happen first; that will call this again. */
   public void advance() {

@@ -1,5 +1,7 @@
 package io.tenure.host.object;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.tenure.wire.CallBody;
 import io.tenure.wire.Hashes;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +34,21 @@ public final class Activations {
     int hash = hashOf(object);
     Activation found = firstInSlot(hash);
     while (found != null && !(found.hash == hash && found.object.equals(object))) {
+      found = found.nextInSlot;
+    }
+    return found;
+  }
+
+  /** The same for a call's object, without making a string of its name. */
+  public Activation get(CallBody call) {
+    int hash = hashOf(call);
+ return find(firstInSlot(hash), hash, call);
+  }
+
+  /** Searches the slot that starts with this one, which may be null. */
+  static Activation find(Activation first, int hash, CallBody call) {
+    Activation found = first;
+    while (found != null && !(found.hash == hash && call.isFor(found.object))) {
       found = found.nextInSlot;
     }
     return found;
@@ -100,7 +117,15 @@ public final class Activations {
 
   /** Salted, or a caller could choose names that all fall into one slot. */
   int hashOf(String object) {
-    return (int) Hashes.salted(salt, object) & Integer.MAX_VALUE;
+    byte[] name = object.getBytes(UTF_8);
+    return hashOf(name, name.length); }
+
+  int hashOf(CallBody call) {
+    return hashOf(call.text(), call.methodAt());
+  }
+
+  private int hashOf(byte[] text, int length) {
+    return (int) Hashes.salted(salt, text, length) & Integer.MAX_VALUE;
   }
 
   private static int partOf(int hash) {

@@ -48,8 +48,20 @@ public final class CallCheck {
     return null;
   }
 
-  /** Why this type may not run the call for its caller, or null if it may. */
-  public static Reply.Builder mistakeIn(Call call, String typeName, ObjectType type) {
+  /**
+   * Why this type may not run the call for its caller, or null if it may.
+   *
+   * @param own the type's method of that name, or null
+   */
+  public static Reply.Builder mistakeIn(Call call, HostedType type, HostedMethod own) {
+    return own != null && !own.looksBuiltIn && (!own.isInternal || call.hasOrigin())
+        ? mistakeInUse(call, type, own.isReadOnly)
+        : mistakeInName(call, type, own != null && own.isReadOnly);
+  }
+
+  private static Reply.Builder mistakeInName(Call call, HostedType hosted, boolean isReadOnly) {
+    String typeName = hosted.name;
+    ObjectType type = hosted.code;
     String method = call.getMethod();
     if (WebCalls.isMethod(method) && !call.hasOrigin()) {
       return WebAccess.mistakeIn(call, typeName, type);
@@ -78,18 +90,23 @@ public final class CallCheck {
           Status.UNKNOWN_METHOD,
           "%s has no method '%s'; it has %s".formatted(typeName, method, visible));
     }
-    if ((call.getFromQuery() || call.getOrigin().getReadOnly())
-        && !type.readOnlyMethods().contains(method)) {
+    return mistakeInUse(call, hosted, isReadOnly);
+  }
+
+  private static Reply.Builder mistakeInUse(Call call, HostedType type, boolean isReadOnly) {
+    if (!isReadOnly && (call.getFromQuery() || call.getOrigin().getReadOnly())) {
       return Replies.error(
-          Status.NOT_READ_ONLY, "%s.%s writes, so use POST".formatted(typeName, method));
-    }
-    if (call.getCaller().getReadOnly() && !type.readOnlyMethods().contains(method)) {
+          Status.NOT_READ_ONLY, "%s.%s writes, so use POST".formatted(type.name, call.getMethod()));
+    } else if (call.isPlain()) {
+      return null;
+    } else if (!isReadOnly && call.getCaller().getReadOnly()) {
       return Replies.error(
           Status.FORBIDDEN,
-          "%s.%s writes, and the token may only read this object".formatted(typeName, method));
+          "%s.%s writes, and the token may only read this object"
+              .formatted(type.name, call.getMethod()));
     }
     String bytes = call.getBytesArgument();
-    if (!bytes.isEmpty() && type.formOf(method, bytes) == ParameterForm.TEXT) {
+    if (!bytes.isEmpty() && type.code.formOf(call.getMethod(), bytes) == ParameterForm.TEXT) {
       return Replies.error(
           Status.BAD_REQUEST,
           "argument '%s' is a string, so send it as JSON and not as bytes".formatted(bytes));

@@ -89,7 +89,11 @@ final class CallQueue {
         });
   }
 
-  int pressure() {
+  boolean hasBacklog() {
+ return backlog != null;
+}
+
+ int pressure() {
     return backlog == null ? 0 : backlog.detector.pressure(backlog.delayNanos(waiting.size()));
   }
 

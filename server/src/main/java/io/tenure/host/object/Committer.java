@@ -1,5 +1,6 @@
 package io.tenure.host.object;
 
+import io.tenure.wire.KeyDraft;
 import io.tenure.host.calls.KeptAnswers;
 import io.tenure.host.commit.CommitStream;
 import io.tenure.host.idempotency.Fingerprints;
@@ -23,19 +24,22 @@ import io.tenure.wire.Status;
  * for that.
  */
 record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
+  /** Enough for a usual name, a key, and the headers of a commit. */
+  private static final int FIXED_BYTES = 192;
+
+
   /**
    * Commits the turn, with the key's record unless that is null, and returns what it will send out.
    */
-  Response commit(Request request, Turn turn, KeyRecord record, Reply.Builder reply) {
+  Response commit(Request request, Turn turn, KeyDraft record, Reply.Builder reply) {
     turn.numberSilentDeletion();
-    Events events = null;
+    Events.Builder events = null;
     if ((!turn.events().isEmpty() || turn.deletesObject()) && !activation.subscribers().isEmpty()) {
       events =
           Events.newBuilder()
               .setFollowsDeletion(turn.deletesObject())
               .setFirst(turn.lastEvent() - turn.events().size() + 1)
-              .addAllData(turn.events())
-              .build();
+              .addAllData(turn.events());
     }
     int commitBytes = save(request, turn, record);
     reply.setTenancy(tenancy.id()).setEpoch(live.epoch);
@@ -44,9 +48,7 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
     }
     return new Response(
         request,
-        reply,
-        activation,
-        events,
+        reply, tenancy, events,
         turn.socketOutputs(),
         ClosedSockets.madeBy(turn),
         activation.subscribers(),
@@ -73,39 +75,23 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
   }
 
   /** Sends the commit unless it is empty, and returns its size or 0. The record may be null. */
-  int save(Request request, Turn turn, KeyRecord ordinary) {
-    KeyRecord record = recordToStore(request, turn, ordinary);
-    if (record != null) {
-      KeptAnswers.addTo(turn, request.call, record);
-    }
-    // A token that may only read must not be able to fill the stores with the records of keys.
-    // So its turn has one only if somebody could tell that it had run twice.
-    boolean needsRecord =
-        record != null
-            && (!request.call.getCaller().getReadOnly()
-                || !turn.socketOutputs().isEmpty()
-                || record.getMayHaveChangedOthers());
-    if (!needsRecord && !turn.needsCommit()) {
+  int save(Request request, Turn turn, KeyDraft ordinary) {
+    boolean isAsUsual = ordinary == null || (request.isOrdinary() && request.usualSpelling == null);
+    KeyDraft record = isAsUsual ? ordinary : recordToStore(request, turn, ordinary);
+    if (record == null && !turn.needsCommit()) {
       return 0;
     }
-    if (record != null) {
-      Call keys = UsualSpelling.keysOf(request);
-      record =
-          request.usualSpelling == null ? record : record.toBuilder().setKey(keys.getKey()).build();
-      record = withMarker(request, keys.getMarkerKey(), record);
-    }
+    int expectedBytes =
+        turn.expectedCommitBytes() + FIXED_BYTES + (record == null ? 0 : record.value().size());
     Commit.Builder next =
-        live.begin(tenancy.stream.beginCommit(activation.object, turn.clearCount()));
+        live.begin(tenancy.stream.beginCommit(activation.object, turn.clearCount(), expectedBytes));
     turn.addTo(next);
     CommitStream.Added added =
         tenancy.stream.endCommit(record == null ? next : next.setKey(record));
     Commit commit = added.commit();
     committed(request, commit, added.batch(), turn.staged());
     if (record != null) {
-      for (KeyRecord marker : CallerKeys.markersOf(record)) {
-        remember(request, marker, added.batch());
-      }
-      remember(request, record, added.batch());
+      tenancy.recentKeys.add(live.keys, commit.key(), added.batch(), tenancy.passNanos());
     }
     if (request.trace() != null) {
       request.trace().committing(commit.sequence(), added.batch(), commit.size());
@@ -113,15 +99,34 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
     return commit.size();
   }
 
-  private KeyRecord recordToStore(Request request, Turn turn, KeyRecord ordinary) {
-    if (ordinary == null || request.senderCheck != null) {
+  /** Null if the turn is to leave no record. */
+  private KeyDraft recordToStore(Request request, Turn turn, KeyDraft ordinary) {
+    Call call = request.call;
+    KeyDraft record = ordinary;
+    if (request.senderCheck != null) {
       return null;
-    } else if (request.call.getIsKeyGuessable()) {
-      return StrangersKeys.recordOf(request.call, ordinary, hasEffects(turn));
+    } else if (call.getIsKeyGuessable()) {
+      record = KeyDraft.of(StrangersKeys.recordOf(call, ordinary.toRecord(), hasEffects(turn)));
+    } else if (Fingerprints.hasRawBody(call)) {
+      record.rest().setJsonFingerprint(Fingerprints.asJson(request));
     }
-    return Fingerprints.hasRawBody(request.call)
-        ? ordinary.toBuilder().setJsonFingerprint(Fingerprints.asJson(request)).build()
-        : ordinary;
+    if (KeptAnswers.areKeptFor(call)) {
+      KeptAnswers.addTo(turn, call, record.toRecord());
+    }
+    // A token that may only read must not be able to fill the stores with the records of keys.
+    // So its turn has one only if somebody could tell that it had run twice.
+    if (call.getCaller().getReadOnly()
+        && turn.socketOutputs().isEmpty()
+        && !record.mayHaveChangedOthers()
+        && !turn.needsCommit()) {
+      return null;
+    }
+    Call keys = UsualSpelling.keysOf(request);
+    if (request.usualSpelling != null) {
+      record.setKey(keys.getKey());
+    }
+    addMarker(request, keys.getMarkerKey(), record);
+    return record;
   }
 
   static boolean hasEffects(Turn turn) {
@@ -129,32 +134,27 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
   }
 
   /** The key must never be used without its marker, so the record names that. */
-  private KeyRecord withMarker(Request request, String marker, KeyRecord record) {
-    Status status = record.getStatus();
+  private static void addMarker(Request request, String marker, KeyDraft record) {
+    Status status = record.status();
     // Under the key's other form, a retry of a half-done HTTP request would draw other ids.
     boolean isHalfDone =
-        record.getMayHaveChangedOthers() && request.call.getMethod().equals(Methods.WEB_WRITE);
-    if (marker.isEmpty()
-        || (Keys.leavesKeyFree(status) && !isHalfDone)
-        || status == Status.KEY_EXPIRED) {
-      return record;
+        record.mayHaveChangedOthers() && request.call.getMethod().equals(Methods.WEB_WRITE);
+    if (!marker.isEmpty()
+        && (!Keys.leavesKeyFree(status) || isHalfDone)
+        && status != Status.KEY_EXPIRED) {
+      record
+          .rest()
+          .setMarkerKey(marker)
+          .setTokenMarkerKey(CallerKeys.tokenMarker(request.call, request.call.getKey()));
     }
-    return record.toBuilder()
-        .setMarkerKey(marker)
-        .setTokenMarkerKey(CallerKeys.tokenMarker(request.call, request.call.getKey()))
-        .build();
   }
 
   private void committed(Request request, Commit commit, long batch, StagedWrites staged) {
     assert !activation.isPrepared() || request.call.getMethod().equals(Methods.PREPARE)
         : "no commit may come between a promise and its verdict";
-    tenancy.shared.commits().increment();
+    tenancy.countCommit();
     activation.committing(request, commit, batch);
     live.committed(commit, batch, staged);
   }
 
-  private void remember(Request request, KeyRecord record, long batch) {
-    long keyMillis = UsualSpelling.timeOf(request, record);
-    tenancy.recentKeys.add(live.keys, record, keyMillis, batch, tenancy.nanoTime());
-  }
 }

@@ -29,7 +29,7 @@ final class Forecasts {
                 isNext ? activation.live().instance() : null,
                 isNext ? null : latest,
                 () ->
-                    tenancy.mayStart(0)
+                    tenancy.mayStart(0, tenancy.nanoTime())
                         && !activation.isClosed()
                         && !request.isExpired(tenancy.nanoTime())));
   }

@@ -38,7 +38,10 @@ public final class LiveObject {
   /** Whether a restore has to be finished before any turn. See {@link RestoreRows}. */
   boolean isBeingRestored;
 
+  /** Null while it has no strikes. */
   private Quarantine quarantine;
+
+
   private boolean isKnownToBeListed;
 
   private StateCache cache;
@@ -59,7 +62,7 @@ public final class LiveObject {
     isRecovered = !grant.getLease().getHasLastingRows();
     epoch = grant.getLease().getEpoch();
     keys = new KeyCheck(grant.getLease());
-    quarantine = Quarantine.of(grant.getLease().getStrikes(), nowNanos);
+    keep(Quarantine.of(grant.getLease().getStrikes(), nowNanos));
     isKnownToBeListed = grant.getLease().getIsListed();
     sequence = grant.getLease().getSequence();
     lastEvent = grant.getLease().getLastEvent();
@@ -99,19 +102,29 @@ public final class LiveObject {
     return cache.bytes();
   }
 
-  /** For the {@link Prefetcher}. */
-  int touch() {
-    return keys.largestResultBytes() + cache.touch();
+  /** See {@link Activation#touch}. */
+  int touch(int depth) {
+    if (depth == 0) {
+      return cacheLimitBytes + (int) lastTurnEndedNanos;
+    }
+    int sum = cache.touch(depth - 1) + (instance == null ? 0 : instance.touch(depth - 1));
+    return depth == 1 ? sum + keys.largestResultBytes() : sum;
   }
 
   Quarantine quarantine() {
-    return quarantine;
+    return quarantine == null ? Quarantine.NONE : quarantine; }
+
+  boolean hasStrikes() {
+    return quarantine != null;
+  }
+
+  private void keep(Quarantine changed) {
+    quarantine = changed.equals(Quarantine.NONE) ? null : changed;
   }
 
   /** The turn saves the change. */
   void setQuarantine(Quarantine changed, Turn turn) {
-    quarantine = changed;
-    turn.setStrikes(changed.strikes());
+    keep(changed); turn.setStrikes(changed.strikes());
   }
 
   long lastEvent() {

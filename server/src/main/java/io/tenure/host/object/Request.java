@@ -42,7 +42,7 @@ public final class Request extends CallingRequest {
   /** Null for a call that the host makes itself. */
   public final Address edge;
 
-  public final String typeName;
+  
   public final Work work;
 
   /** Null unless its type has made one, and once its turn has first run. */
@@ -54,12 +54,24 @@ public final class Request extends CallingRequest {
   private final Replier replier;
   private final Deadline deadline;
 
-  /** These four follow from the jar that will run the call. See {@link #bind}. */
-  private ObjectType type;
+  /** These follow from the jar that will run the call. See {@link #bind}. */
+  private HostedType type;
+
+  /** Null unless it is one of the type's own. */
+  private HostedMethod method;
 
   private Reply.Builder mistake;
   private boolean isReadOnly;
+  private boolean isKeyed;
+  private boolean needsKeyCheck;
+  private boolean isOrdinary;
   private long keyMillis = Keys.NO_TIME;
+
+  /** Its object as it was found when the call came, or null. */
+  private Activation found;
+
+  /** Null unless it is a socket's call. */
+  private Subscriptions.State ordering;
 
   private long queuedNanos;
   private Reply.Builder refusal;
@@ -68,15 +80,15 @@ public final class Request extends CallingRequest {
   private boolean startsItsObject;
   private CallTrace trace;
   private MethodMeters meters;
-  private LongSupplier nanoTime;
+  
   private long arrivedNanos;
 
   public Request(
-      Address edge, Call call, String typeName, Work work, Replier replier, Deadline deadline) {
+      Address edge, Call call, Work work, Replier replier, Deadline deadline) {
     super(call);
     this.deadline = deadline;
     this.edge = edge;
-    this.typeName = typeName;
+    
     this.work = work;
     this.replier = replier;
   }
@@ -86,7 +98,7 @@ public final class Request extends CallingRequest {
     return new Request(
         null,
         call,
-        ObjectNames.typeOf(call.getObject()),
+        
         work,
         (_, _, reply) -> then.accept(reply),
         Deadline.NEVER);
@@ -107,25 +119,83 @@ public final class Request extends CallingRequest {
    * arrived, and a method that only read may write now.
    */
   public void bind(ObjectType running) {
-    if (!running.equals(type)) {
-      bind(running, edge == null ? null : CallCheck.mistakeIn(call, typeName, running));
+    if (type == null || !running.equals(type.code)) {
+      bind(new HostedType(ObjectNames.typeOf(call.getObject()), running));
     }
   }
 
-  public void bind(ObjectType running, Reply.Builder mistakeFound) {
+  void bind(HostedType running) {
+    if (!running.equals(type) && (type == null || !running.code.equals(type.code))) {
+      HostedMethod own = running.methodOf(call.body());
+      bind(running, own, edge == null ? null : CallCheck.mistakeIn(call, running, own));
+    }
+  }
+
+  public void bind(HostedType running, HostedMethod own, Reply.Builder mistakeFound) {
     type = running;
+    method = own;
     mistake = mistakeFound;
     isReadOnly =
-        isJoin()
-            || work instanceof Work.QueryDatabase
-            || call.getMethod().equals(WebCalls.READ)
-            || type.readOnlyMethods().contains(call.getMethod());
-    keyMillis = needsKeyCheck() ? Keys.timeOf(call.getKey()) : Keys.NO_TIME;
+        (own != null && own.isReadOnly)
+            || (!isForOwnMethod() && call.getMethod().equals(WebCalls.READ))
+            || isJoin()
+            || work instanceof Work.QueryDatabase;
+    isOrdinary = work instanceof Work.Invoke && isForOwnMethod() && call.isPlain() && !call.getIsKeyGuessable();
+    boolean hasKey = call.body().hasKey();
+    if (call.hasOrigin()) {
+      isKeyed = hasKey && !isReadOnly && !call.getOrigin().hasTransaction();
+      needsKeyCheck = isKeyed || (hasKey && !call.getOrigin().getReadOnly());
+    } else {
+      isKeyed = hasKey && !(isReadOnly && (call.getEdgeKey() || call.getCaller().getReadOnly()));
+      needsKeyCheck = isKeyed;
+    }
+    keyMillis = needsKeyCheck ? timeOfKey() : Keys.NO_TIME;
   }
 
   @Override
   public ObjectType type() {
+    return type == null ? null : type.code;
+  }
+
+  HostedType hostedType() {
     return type;
+  }
+
+  /** Whether it names one of the type's own methods, and none of the host's. */
+  boolean isForOwnMethod() {
+    return method != null && !method.looksBuiltIn;
+  }
+
+  /** Whether a client calls such a method, with none of a call's rare fields. */
+  boolean isOrdinary() {
+    return isOrdinary;
+  }
+
+  /** Saves a second search for its object. */
+  public void foundAt(Activation activation) {
+    found = activation;
+  }
+
+  /** Its object in this tenancy, or null. */
+  public Activation activationIn(Tenancy tenancy) {
+    Activation known = found;
+    found = null;
+    return known != null && known.tenancy.equals(tenancy) && !known.isClosed()
+        ? known
+        : tenancy.activations.get(call.body());
+  }
+
+  public void followOrderOf(Subscriptions.State subscription) {
+    ordering = subscription;
+  }
+
+  boolean hasLostSubscription() {
+    return ordering != null && ordering.hasEnded();
+  }
+
+  /** For {@link Response#touch}. */
+  int touch() {
+    return (int) (arrivedNanos + call.getId()) + call.body().size();
   }
 
   /** If not null, no code runs, and this is the answer unless the key has one already. */
@@ -149,21 +219,16 @@ public final class Request extends CallingRequest {
    */
   @Override
   public boolean isKeyed() {
-    if (call.hasOrigin()) {
-      return !call.getKey().isEmpty() && !isReadOnly && !call.getOrigin().hasTransaction();
-    }
-    return !call.getKey().isEmpty()
-        && !(isReadOnly && (call.getEdgeKey() || call.getCaller().getReadOnly()));
-  }
+    return isKeyed;
+}
 
-  /**
+/**
    * Whether the key is looked up. An object's call may have been applied under another jar or in an
    * earlier format, and a repeat is owed that result.
    */
   public boolean needsKeyCheck() {
-    return isKeyed()
-        || (call.hasOrigin() && !call.getOrigin().getReadOnly() && !call.getKey().isEmpty());
-  }
+    return needsKeyCheck;
+}
 
   @Override
   protected boolean keepsIndependentFailures() {
@@ -250,7 +315,7 @@ public final class Request extends CallingRequest {
 
   /** The subscription that orders it among a room's calls, or null. */
   public Subscriptions.Id subscription() {
-    return call.hasOrder() ? new Subscriptions.Id(edge, call.getOrder().getSubscription()) : null;
+    return call.hasOrder() ? new Subscriptions.Id(edge, call.subscription()) : null;
   }
 
   @Override
@@ -259,12 +324,15 @@ public final class Request extends CallingRequest {
   }
 
   public String kind() {
-    return meters != null ? meters.kind() : typeName + "." + call.getMethod();
+    return method != null ? method.kind : type.name + "." + call.getMethod();
   }
 
   /** The arguments that the call itself carries. */
   public Arguments arguments() {
-    boolean isResultRead = call.hasOrigin() && !call.getOrigin().hasEnvelope();
+    if (call.isPlain()) {
+ return new Arguments(call.getArguments(), call.getFromQuery(), Optional::empty, call.getSocket());
+}
+ boolean isResultRead = call.hasOrigin() && !call.getOrigin().hasEnvelope();
     return new Arguments(
         call.getArguments(),
         call.getFromQuery() || call.getStringArgumentsCount() > 0,
@@ -297,9 +365,9 @@ public final class Request extends CallingRequest {
   }
 
   /** Has the call's turns and its reply counted for its method. */
-  public void measure(MethodMeters methodMeters, LongSupplier clock, long nowNanos) {
+  public void measure(MethodMeters methodMeters, long nowNanos) {
     meters = methodMeters;
-    nanoTime = clock;
+    
     arrivedNanos = nowNanos;
   }
 
@@ -324,6 +392,10 @@ public final class Request extends CallingRequest {
   }
 
   public void reply(Reply.Builder reply) {
+    reply(reply, meters == null ? 0 : meters.nanoTime());
+  }
+
+  void reply(Reply.Builder reply, long nowNanos) {
     isAnswered = true;
     abandonAttempt();
     if (calls() != null && calls().mayHaveChangedOthers() && reply.getEpoch() == 0) {
@@ -335,7 +407,7 @@ public final class Request extends CallingRequest {
     }
     reply.setHasRandomId(hasRandomId());
     if (meters != null) {
-      meters.replied(reply.getStatus(), nanoTime.getAsLong() - arrivedNanos);
+      meters.replied(reply.getStatus(), nowNanos - arrivedNanos);
     }
     if (trace != null) {
       trace.replied(reply);

@@ -25,8 +25,8 @@ import java.util.List;
 public record Response(
     Request request,
     Reply.Builder reply,
-    Activation activation,
-    Events events,
+    Tenancy tenancy,
+    Events.Builder events,
     List<SocketOutput> direct,
     ClosedSockets closed,
     List<Subscriptions.Id> subscribers,
@@ -41,18 +41,41 @@ public record Response(
   }
 
   @Override
+  public int touch() {
+    return request.touch() + reply.getValue().size();
+  }
+
+  @Override
   public void send() {
-    Outbox outbox = activation.tenancy.shared.context().outbox();
-    if (events != null) {
-      for (Subscriptions.Id subscriber : subscribers) {
-        outbox.send(
-            subscriber.edge(), events.toBuilder().setSubscription(subscriber.number()).build());
-      }
+    Outbox outbox = tenancy.shared.context().outbox();
+    for (int i = 0; events != null && i < subscribers.size(); i++) {
+      Subscriptions.Id subscriber = subscribers.get(i);
+      outbox.send(subscriber.edge(), events.setSubscription(subscriber.number()).build());
     }
-    Subscriptions subscriptions = activation.tenancy.shared.subscriptions();
-    RecentCloses closes = subscriptions.recentCloses;
+    if (!direct.isEmpty() || closed != null) {
+      sendToSockets(outbox);
+    }
+    if (request.call.hasOrigin() && tenancy.holdsMessages()) {
+      // The other object asks again, as after a failover, and then gets the recorded answer.
+      request.reply(Status.INTERRUPTED);
+    } else {
+      // Storage paces what is committed. Nothing paces reads and repeats, so they may be refused.
+      request.reply(
+          commitBytes > 0 ? reply : Replies.ifRoom(reply, outbox, request.edge),
+          tenancy.gateOpenedNanos());
+    }
+    if (reply.getSubscribed()) {
+      Subscriptions subscriptions = tenancy.shared.subscriptions();
+      var lane = new Subscriptions.Id(request.edge, request.call.getId());
+      List<SocketOutput> closes = subscriptions.recentCloses.of(request.call.getObject());
+      DirectMessages.send(closes, List.of(lane), subscriptions, outbox);
+    }
+  }
+
+  private void sendToSockets(Outbox outbox) {
+    Subscriptions subscriptions = tenancy.shared.subscriptions();
     if (!direct.isEmpty()) {
-      closes.remember(activation.object, direct);
+      subscriptions.recentCloses.remember(request.call.getObject(), direct);
       DirectMessages.send(direct, subscribers, subscriptions, outbox);
     }
     if (closed != null) {
@@ -65,18 +88,6 @@ public record Response(
                 .build());
       }
     }
-    if (request.call.hasOrigin() && activation.tenancy.holdsMessages()) {
-      // The other object asks again, as after a failover, and then gets the recorded answer.
-      request.reply(Status.INTERRUPTED);
-    } else {
-      // Storage paces what is committed. Nothing paces reads and repeats, so they may be refused.
-      request.reply(commitBytes > 0 ? reply : Replies.ifRoom(reply, outbox, request.edge));
-    }
-    if (reply.getSubscribed()) {
-      var lane = new Subscriptions.Id(request.edge, request.call.getId());
-      DirectMessages.send(closes.of(activation.object), List.of(lane), subscriptions, outbox);
-    }
-    activation.outputSent();
   }
 
   @Override

@@ -60,6 +60,21 @@ final class SenderCheck {
     return null;
   }
 
+    /** A stranger who changes nothing must not learn the ids that the key's real sender will get. */
+  static boolean wouldShowIdsOfAFreeKey(Request request, Turn turn, Outcome outcome) {
+    if (request.senderCheck != null) {
+      return request.senderCheck.needsRunWithOtherIds();
+    } else if (!request.call.getIsKeyGuessable()
+        || !request.hasRandomId()
+        || request.standInKey() != null
+        || request.mayHaveChangedOthers()) {
+      return false;
+    }
+    return outcome instanceof Outcome.Returned
+        ? !Committer.hasEffects(turn) && (request.calls() == null || !request.calls().needsVotes())
+        : !(outcome instanceof Outcome.Harmed || outcome instanceof Outcome.Unavailable);
+  }
+
   /** A run of the handler that notes how it has ended, and whose outcome saves nothing. */
   Supplier<Outcome> around(Supplier<Outcome> handler, Turn turn) {
     boolean hasCalledAWrite = repeat.calls() != null && repeat.calls().needsVotes();

@@ -1,5 +1,6 @@
 package io.tenure.host.object;
 
+import io.tenure.wire.KeyDraft;
 import io.tenure.host.idempotency.CallRecords;
 import io.tenure.runtime.Outcome;
 import io.tenure.wire.KeyRecord;
@@ -19,7 +20,7 @@ public sealed interface Start {
   record End(Outcome outcome) implements Start {}
 
   /** The turn is committed as it is, with the record unless that is null, and then answered. */
-  record Answer(Reply.Builder reply, KeyRecord record) implements Start {}
+  record Answer(Reply.Builder reply, KeyDraft record) implements Start {}
 
   static Start answer(Reply.Builder reply) {
     return new Answer(reply, null);

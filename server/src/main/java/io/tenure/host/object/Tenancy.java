@@ -1,5 +1,6 @@
 package io.tenure.host.object;
 
+import io.tenure.loop.Loop;
 import io.tenure.cluster.Context;
 import io.tenure.host.commit.CommitStream;
 import io.tenure.host.commit.OutputGate;
@@ -58,7 +59,16 @@ public final class Tenancy implements TenancyView {
   private final TenancyClock clock;
   private final OutputGate gate;
   private final StalledObjects stalled = new StalledObjects();
+  private final Loop loop;
   private volatile boolean isWindowFull;
+
+  /** Whether the clock has been found valid in the pass that began at that time. */
+  private boolean wasValid;
+
+  private long validInPassNanos;
+  private long gateOpenedNanos;
+  private long oldestFreshKeyMillis;
+  private int uncountedCommits;
 
   /** The highest index of the log that any of its activations is based on. */
   private long reachedIndex;
@@ -74,7 +84,8 @@ public final class Tenancy implements TenancyView {
       boolean followsLostOne,
       BooleanSupplier declinesClaims) {
     this.shared = shared;
-    this.shard = shard;
+    this.loop = shared.context().loop();
+ this.shard = shard;
     this.id = id;
     this.roundedTerm = roundedTerm;
     this.claims = new Claims(this);
@@ -98,7 +109,7 @@ public final class Tenancy implements TenancyView {
             stream,
             followsLostOne,
             claims::sharesGivenUp);
-    this.gate = new OutputGate(stream, this::isValid, shared.buffers().output().newLimiter());
+    this.gate = new OutputGate(this::mayOpenGate, shared.buffers().output().newLimiter());
     this.loads = new Loads(this::ask, shared.memory(), shared.buffers(), shared.loads());
   }
 
@@ -132,7 +143,11 @@ public final class Tenancy implements TenancyView {
   }
 
   public long nanoTime() {
-    return shared.context().nanoTime();
+    return loop.nanoTime(); }
+
+  /** See {@link Loop#passNanos}. */
+  long passNanos() {
+    return loop.passNanos();
   }
 
   @Override
@@ -152,6 +167,11 @@ public final class Tenancy implements TenancyView {
 
   public boolean isUnused() {
     return activations.size() == 0 && gate.isEmpty();
+  }
+
+  /** No key with this time or a later one has expired. */
+  long oldestFreshKeyMillis() {
+    return oldestFreshKeyMillis;
   }
 
   public KeyClock keyClock() {
@@ -212,17 +232,56 @@ public final class Tenancy implements TenancyView {
 
   private boolean mayRun(int expectedBytes) {
     checkWindow();
-    return mayStart(expectedBytes)
-        && shared.buffers().node().hasRoomFor(expectedBytes)
+    return wasValidInThisPass() && hasRoomFor(expectedBytes) && shared.buffers().node().hasRoomFor(expectedBytes)
         && shared.memory().allowsTurns();
   }
 
+  /** This only keeps turns from being scheduled in vain. Code and output have their own checks. */
+  private boolean wasValidInThisPass() {
+    long passNanos = loop.passNanos();
+    if (!wasValid || validInPassNanos != passNanos) {
+      wasValid = isValid();
+      validInPassNanos = passNanos;
+    }
+    return wasValid;
+  }
+
+  /** A turn has been called off, perhaps because the clock ran out within this pass. */
+  void doubtClock() {
+    wasValid = false;
+  }
+
   /**
-   * The last check before a turn's code runs, on whichever thread. Since the turn was scheduled,
-   * the process may have been frozen, or a thousand other turns may have taken the room.
+   * The last check before a turn's code runs, on whichever thread, which has just read the clock.
+   * Since the turn was scheduled, the process may have been frozen, or a thousand other turns may
+   * have taken the room.
    */
-  public boolean mayStart(int expectedBytes) {
-    return isValid() && !isWindowFull && gate.hasRoomFor(expectedBytes);
+  public boolean mayStart(int expectedBytes, long nowNanos) {
+    return clock.isValidAt(nowNanos) && hasRoomFor(expectedBytes);
+  }
+
+  private boolean hasRoomFor(int expectedBytes) {
+    return !isWindowFull && gate.hasRoomFor(expectedBytes);
+  }
+
+  private boolean mayOpenGate() {
+    gateOpenedNanos = nanoTime();
+    return clock.isValidAt(gateOpenedNanos);
+  }
+
+  /** The time for an output that is being sent. */
+  long gateOpenedNanos() {
+    return gateOpenedNanos;
+  }
+
+  /** All loops share the meter, so it hears of commits once for each batch. */
+  void countCommit() {
+    uncountedCommits++;
+  }
+
+  private void flushCommitCount() {
+    shared.commits().increment(uncountedCommits);
+    uncountedCommits = 0;
   }
 
   private void checkWindow() {
@@ -260,9 +319,11 @@ public final class Tenancy implements TenancyView {
     stream.keepPace(result.getPace());
     clock.renewed(stream.applied(result.getLeaderNanos()));
     lastResult = result;
+    oldestFreshKeyMillis = Math.max(keyClock().getHorizonMillis(), keyClock().getStaleBeforeMillis());
     reach(result.getIndex());
     shares.applied(result);
-    gate.release();
+    gate.release(stream.lastApplied());
+ flushCommitCount();
     recentKeys.forgetOld(stream.lastApplied(), nanoTime());
     claims.applied(result.getNumber());
     result.getClaimsList().forEach(this::decided);
@@ -320,12 +381,14 @@ public final class Tenancy implements TenancyView {
    */
   public void giveUp() {
     clock.runDown();
+ doubtClock();
     end();
   }
 
   /** Drops every object. Whatever was not known to be durable is left to the edges to retry. */
   public void end() {
-    gate.abandon();
+    flushCommitCount();
+ gate.abandon();
     loads.end();
     claims.end();
     activations.removeAll().forEach(activation -> activation.close(NOT_HERE));

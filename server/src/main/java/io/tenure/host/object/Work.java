@@ -142,6 +142,9 @@ public sealed interface Work {
   }
 
   private static Start runUnlessQuarantined(Request request, Activation activation) {
+    if (activation.isUnhindered()) {
+      return Start.RUN_CODE;
+    }
     Optional<Outcome> refusal = activation.quarantineRefusal().or(activation::presenceRefusal);
     return refusal.isPresent()
         ? new Start.End(refusal.get())
@@ -180,8 +183,9 @@ public sealed interface Work {
     @Override
     public Start prepare(Request request, Activation activation, Turn turn) {
       Reply.Builder mistake = request.mistake();
-      if (mistake == null
-          && request.senderCheck == null
+      if (mistake == null && request.isForOwnMethod()) {
+        return runUnlessQuarantined(request, activation);
+      } else if (mistake == null && request.senderCheck == null
           && WebAccess.needsExistingObject(request)
           && !activation.live().exists(turn)) {
         return Start.answer(WebAccess.noSuchObject());

@@ -88,7 +88,7 @@ record WoundWait(Activation activation, TurnRunner runner, CallQueue waiting) {
    */
   void endCallsOf(TransactionId transaction) {
     if (!waiting.isEmpty() && isOf(waiting.first(), transaction)) {
-      runner.interrupt();
+      runner.callOuts().interrupt();
     }
     Request running = runner.isInMidTurn() ? waiting.first() : null;
     waiting
@@ -141,7 +141,7 @@ record WoundWait(Activation activation, TurnRunner runner, CallQueue waiting) {
   /** A turn whose code is running goes on, and meets the older call when it next has to wait. */
   private void woundFor(Request older) {
     activation.tenancy.shared.messaging().conflicts.increment();
-    runner.interrupt();
+    runner.callOuts().interrupt();
     if (activation.isLocked()) {
       endCallsOf(activation.participant().holder());
       activation.participant().dropSteps();

@@ -25,17 +25,23 @@ public final class Subscriptions {
   /** Roughly what the records of one subscription take. */
   private static final int OVERHEAD_BYTES = 200;
 
-  private static final class State {
-    final RoomOwner activation;
-    long lastCall;
-    long lastMessage;
-    boolean refusesCalls;
+  /** One subscription, from its start to its end. */
+  public static final class State {
+    private final RoomOwner activation;
+    private long lastCall;
+    private long lastMessage;
+    private boolean refusesCalls;
+    private boolean hasEnded;
 
     /** What its last report has left the host holding. */
-    long presenceBytes;
+    private long presenceBytes;
 
-    State(RoomOwner activation) {
+    private State(RoomOwner activation) {
       this.activation = activation;
+    }
+
+    public boolean hasEnded() {
+      return hasEnded;
     }
   }
 
@@ -83,16 +89,16 @@ public final class Subscriptions {
     }
   }
 
-  /** Whether this call is the next of its subscription. If not, the subscription ends. */
-  public boolean takeInOrder(Address edge, Order order) {
-    var id = new Id(edge, order.getSubscription());
+  /** Returns null unless this call is the next of its subscription, which then ends. */
+  public State takeInOrder(Address edge, Call call) {
+    var id = new Id(edge, call.subscription());
     State state = all.get(id);
-    if (state != null && !state.refusesCalls && order.getNumber() == state.lastCall + 1) {
+    if (state != null && !state.refusesCalls && call.number() == state.lastCall + 1) {
       state.lastCall++;
-      return true;
+      return state;
     }
     end(id);
-    return false;
+    return null;
   }
 
   /** Lets the edge see a gap. One that has ended gets a number that follows no other. */
@@ -101,9 +107,6 @@ public final class Subscriptions {
     return state == null ? Long.MAX_VALUE : ++state.lastMessage;
   }
 
-  public boolean hasEnded(Id id) {
-    return !all.containsKey(id);
-  }
 
   /**
    * The edge will resend this call, so no later one may run first. Unlike {@link #end}, this starts
@@ -127,7 +130,8 @@ public final class Subscriptions {
   public void remove(Id id) {
     State state = all.remove(id);
     if (state != null) {
-      state.activation.unsubscribed(id);
+      state.hasEnded = true;
+ state.activation.unsubscribed(id);
       quotas.charge(id.edge().node(), -OVERHEAD_BYTES);
       long keptBytes = state.presenceBytes;
       if (keptBytes > 0) {

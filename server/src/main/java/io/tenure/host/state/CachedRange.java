@@ -88,7 +88,7 @@ public final class CachedRange {
   }
 
   /** Reads the start of both arrays, to bring it into the processor's cache. */
-  public int touch() {
+  int touch() {
     return slots.length + rows.length;
   }
 

@@ -1,5 +1,6 @@
 package io.tenure.host.state;
 
+import java.util.function.BooleanSupplier;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.tenure.cluster.Context;
@@ -15,7 +16,10 @@ public final class Memory {
   private static final int SAMPLE = 8;
   private static final double MOST_FOR_LEASES = 0.75;
 
-  private final Context context;
+  /** Does what {@link #makeRoom} does. */
+ public final BooleanSupplier roomMaker = this::makeRoom;
+
+ private final Context context;
   private final MemoryBudget budget;
   private final Counter evictions;
   private final Counter refusals;

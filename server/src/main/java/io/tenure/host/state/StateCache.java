@@ -67,9 +67,12 @@ public final class StateCache {
     return bytes;
   }
 
-  /** The stretch at the lowest key, which nearly every turn reads, or null. */
-  public CachedRange first() {
-    return first;
+  /** Reads what lies so many links towards its first rows, to bring it into the processor's cache. */
+  public int touch(int depth) {
+    if (depth == 0 || first == null) {
+      return bytes;
+    }
+    return depth == 1 ? first.lastUsedTurn : first.touch();
   }
 
   /** Waits for all of a stretch's rows at once, whereas a reader would wait for each in turn. */

@@ -1,5 +1,6 @@
 package io.tenure.host.usage;
 
+import java.util.function.LongSupplier;
 import static io.tenure.telemetry.MetricCatalog.BY_METHOD;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -37,10 +38,10 @@ public final class MethodMeters {
   /** Finds the meters of a method that is known to exist, and registers them at its first call. */
   public static final class Index {
     private final MeterRegistry registry;
-    private final Map<String, Map<String, MethodMeters>> byType = new HashMap<>();
+    private final LongSupplier clock;
+ private final Map<String, Map<String, MethodMeters>> byType = new HashMap<>();
 
-    public Index(MeterRegistry registry) {
-      this.registry = registry;
+    public Index(MeterRegistry registry, LongSupplier clock) { this.registry = registry; this.clock = clock;
     }
 
     /** Passes the times that have been gathered on to the registry. */
@@ -52,7 +53,7 @@ public final class MethodMeters {
       Map<String, MethodMeters> byMethod = byType.computeIfAbsent(type, _ -> new HashMap<>());
       MethodMeters meters = byMethod.get(method);
       if (meters == null) {
-        meters = new MethodMeters(registry, type, method);
+        meters = new MethodMeters(registry, clock, type, method);
         byMethod.put(method, meters);
       }
       return meters;
@@ -65,7 +66,7 @@ public final class MethodMeters {
   private final Counter turnSeconds;
   private final Map<Status, Counter> outcomes = new EnumMap<>(Status.class);
 
-  private final String kind;
+  private final LongSupplier clock;
 
   /**
    * All loops share the registry's meters, so times are gathered here and passed on many at once.
@@ -73,10 +74,10 @@ public final class MethodMeters {
   private final long[] gatheredWaitNanos = new long[MOST_GATHERED_WAITS];
 
   private int gatheredWaits;
+ private int gatheredSuccesses;
   private long gatheredTurnNanos;
 
-  private MethodMeters(MeterRegistry registry, String type, String method) {
-    this.kind = type + "." + method;
+  private MethodMeters(MeterRegistry registry, LongSupplier clock, String type, String method) { this.clock = clock;
     this.registry = registry;
     this.tags = Tags.of("type", type, "method", method);
     this.waits =
@@ -89,9 +90,9 @@ public final class MethodMeters {
     counterOf(Status.OBJECT_FAILED);
   }
 
-  /** The "type.method". */
-  public String kind() {
-    return kind;
+  /** The clock by which waits are measured. */
+  public long nanoTime() {
+    return clock.getAsLong();
   }
 
   public void turnTook(long nanos) {
@@ -99,16 +100,21 @@ public final class MethodMeters {
   }
 
   public void replied(Status status, long waitNanos) {
-    if (!NOT_ANSWERS.contains(status)) {
+    if (status == Status.OK) {
+      gatheredSuccesses++;
+    } else if (NOT_ANSWERS.contains(status)) {
+      return;
+    } else {
       counterOf(status).increment();
-      gatheredWaitNanos[gatheredWaits++] = waitNanos;
-      if (gatheredWaits == MOST_GATHERED_WAITS) {
-        flush();
-      }
     }
+    gatheredWaitNanos[gatheredWaits++] = waitNanos; if (gatheredWaits == MOST_GATHERED_WAITS) { flush(); }
   }
 
   private void flush() {
+ if (gatheredSuccesses > 0) {
+ counterOf(Status.OK).increment(gatheredSuccesses);
+ gatheredSuccesses = 0;
+}
     while (gatheredWaits > 0) {
       waits.record(gatheredWaitNanos[--gatheredWaits], NANOSECONDS);
     }

@@ -63,7 +63,7 @@ public enum PlantedBug {
 
   READ_AFTER_LEASE(
       "host/lease/TenancyClock.java",
-      "return wallClockAgrees && clocks.nanoTime() - since.nanos() < reliedOnNanos;",
+      "return wallClockAgrees && nowNanos - since.nanos() < reliedOnNanos;",
       "return true;"),
 
   KEYS_NOT_SAVED("store/shard/Ledger.java", "if (commit.hasKey()) {", "if (false) {"),
@@ -245,7 +245,7 @@ public enum PlantedBug {
 
   /** A call that writes nothing keeps no lock. */
   EMPTY_STEP_NOT_LOCKED(
-      "host/object/TurnRunner.java",
+      "host/object/CallOuts.java",
       "hasReturned && !request.isReadOnly()",
       "hasReturned && !request.isReadOnly() && (request.isInMidTurn() || !turn.changes().isEmpty())"),
 

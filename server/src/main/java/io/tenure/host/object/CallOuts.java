@@ -1,0 +1,218 @@
+package io.tenure.host.object;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.tenure.flow.Limiter;
+import io.tenure.flow.NodeBudget;
+import io.tenure.host.calls.CallingTurn;
+import io.tenure.host.calls.TransactionRows;
+import io.tenure.host.commit.OutputGate;
+import io.tenure.host.idempotency.CallRecords;
+import io.tenure.host.lease.TurnDelays;
+import io.tenure.host.reply.Replies;
+import io.tenure.host.rooms.EventRateLimiter;
+import io.tenure.host.rooms.Subscriptions;
+import io.tenure.host.state.IntrusiveList;
+import io.tenure.host.turn.OutboxAllowance;
+import io.tenure.host.turn.StagedWrites;
+import io.tenure.host.turn.Turn;
+import io.tenure.host.turn.Upkeep;
+import io.tenure.runtime.CodeGate;
+import io.tenure.runtime.Forecast;
+import io.tenure.runtime.Outcome;
+import io.tenure.runtime.Ticket;
+import io.tenure.runtime.TurnState;
+import io.tenure.runtime.Turns;
+import io.tenure.runtime.outgoing.CallJournal;
+import io.tenure.runtime.outgoing.RandomIds;
+import io.tenure.wire.KeyRecord;
+import io.tenure.wire.ListedStep;
+import io.tenure.wire.Load;
+import io.tenure.wire.Methods;
+import io.tenure.wire.ObjectOrigin;
+import io.tenure.wire.Reply;
+import io.tenure.wire.RestoreHead;
+import io.tenure.wire.Status;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * The part of a {@link TurnRunner}'s work that involves other objects: turns that call them, steps
+ * of their transactions, and their signals.
+ */
+final class CallOuts {
+private static final Outcome WRITES_TOO_MUCH =
+      new Outcome.Failed(
+          "together, the calls of one turn to this object write more than a turn may");
+
+  
+  private final TurnRunner runner;
+  private final Activation activation;
+  private final Tenancy tenancy;
+  private final CallQueue waiting;
+  private final LiveObject live;
+
+  CallOuts(TurnRunner runner) {
+    this.runner = runner;
+    this.activation = runner.activation;
+    this.tenancy = runner.tenancy;
+    this.waiting = runner.waiting;
+    this.live = runner.live;
+  }
+
+  void callOut(Request request, Turn turn) {
+    Outcome barred = request.work.refusalOfCalls();
+    if (barred != null) {
+      runner.commit(turn, barred);
+      return;
+    }
+    if (request.calls() == null) {
+      request.setCalls(CallingTurn.begun(activation, request, turn.callJournal()));
+    }
+    CallingTurn calls = request.calls();
+    Outcome refusal = calls.admitWanted();
+    if (refusal != null) {
+      FailureLog.turnEnded(request.call, refusal);
+      runner.conclude(turn, refusal);
+      return;
+    }
+    runner.woundWait().holderChanged();
+    if (!calls.isOpen()) {
+      return;
+    }
+    if (calls.takeNeedForNotice()) {
+      Outcome ending = request.work.refusalOfIndependentCalls(request);
+      if (ending != null) {
+        request.beginAnotherTurn();
+        runner.commit(turn, ending);
+        return;
+      } else if (request.hasDecoyKey()) {
+        // What cannot be rolled back needs the keys that a retry will have.
+        request.abandonAttempt();
+        request.setCalls(null);
+        request.setDecoyKey(null);
+        return;
+      }
+      calls.saveNotice();
+    }
+    runner.phase = TurnRunner.Phase.CALLING;
+    calls.callOut(() -> resumeAfterCalls(calls, () -> {}));
+  }
+
+  private void resumeAfterCalls(CallingTurn calls, Runnable unlessAborted) {
+    runner.phase = TurnRunner.Phase.READY;
+    if (calls.refusal() != null) {
+      runner.commit(live.newTurn(), calls.refusal());
+    } else if (calls.isAborted()) {
+      interrupt();
+    } else {
+      unlessAborted.run();
+    }
+    activation.advance();
+  }
+
+  /**
+   * Aborts the first call's attempt, if that is between two runs. A root stays first, and starts
+   * afresh.
+   */
+  void interrupt() {
+    if (runner.phase == TurnRunner.Phase.WORKING || !runner.isInMidTurn()) {
+      return;
+    }
+    runner.phase = TurnRunner.Phase.READY;
+    live.discardInstance();
+    Request request = waiting.first();
+    if (request.work instanceof Work.Step) {
+      runner.finish(
+          live.newTurn(),
+          null,
+          Replies.aborted()
+              .setProgress(CallingTurn.progressOf(request, null, request.calls().journal())),
+          null);
+    } else {
+      request.abandonAttempt();
+    }
+  }
+
+  /**
+   * A call that has returned leaves its changes as a step. One that has failed may have a strike to
+   * commit.
+   */
+  void finishStep(Request request, Turn turn, Reply.Builder reply, CallJournal journal) {
+    ObjectOrigin origin = request.call.getOrigin();
+    boolean hasReturned = reply.getStatus() == Status.OK;
+    ListedStep step = null;
+    if (activation.participant().hasLostStepOf(origin.getTransaction())) {
+      reply = Replies.aborted();
+    } else if (hasReturned && !request.isReadOnly()) {
+      step = activation.participant().addStep(origin, turn);
+    }
+    if (reply.getStatus() != Status.OK || turn.deletesObject()) {
+      live.discardInstance();
+    }
+    runner.finish(
+        hasReturned ? live.newTurn() : turn,
+        null,
+        reply.setProgress(CallingTurn.progressOf(request, step, journal)),
+        null);
+    if (step != null) {
+      runner.woundWait().holderChanged();
+    }
+  }
+
+  void answerSignal(Request request) {
+    String method = request.call.getMethod();
+    if (method.equals(Methods.PREPARE) || method.equals(Methods.VERDICT)) {
+      runner.woundWait().endCallsOf(request.call.getOrigin().getSignal().getTransaction());
+    }
+    boolean wasLocked = activation.isLocked();
+    if (wasLocked && runner.phase == TurnRunner.Phase.WORKING && method.equals(Methods.PREPARE)) {
+      request.reply(Replies.error(Status.POSTPONED, "a call that was given up is still running"));
+      return;
+    }
+    // While another turn uses the cache, the object is not prepared, and a signal changes no row.
+    Turn turn = runner.phase == TurnRunner.Phase.WORKING ? Turn.onEmptyState() : live.newTurn();
+    var answer = (Start.Answer) request.work.prepare(request, activation, turn);
+    runner.committer().send(runner.committer().commit(request, turn, answer.record(), answer.reply()));
+    if (wasLocked) {
+      activation.promiseChanged();
+    }
+    if (wasLocked && !activation.isLocked()) {
+      runner.woundWait().unlocked();
+    }
+  }
+
+  /** Returns false if no callee has to be heard before the run is committed. */
+  boolean checksThrow(CallingTurn calls, Turn turn, Outcome outcome) {
+    boolean isNeeded = calls.needsLockCheck(outcome);
+    if (isNeeded) {
+      runner.phase = TurnRunner.Phase.CALLING;
+      calls.checkBeforeThrow(() -> resumeAfterCalls(calls, () -> runner.commit(turn, outcome)));
+    }
+    return isNeeded;
+  }
+
+  /** Commits the run, once the callees on which its outcome rests have stood by their answers. */
+  void commitAfterVotes(CallingTurn calls, Turn turn, Outcome outcome) {
+    if (outcome instanceof Outcome.Returned && calls.needsVotes()) {
+      runner.phase = TurnRunner.Phase.CALLING;
+      calls.gatherVotes(() -> resumeAfterCalls(calls, () -> runner.commit(turn, outcome)));
+    } else {
+      runner.commit(turn, outcome);
+    }
+  }
+
+  /** The outcome of a step's run, unless that makes its transaction's commit here too large. */
+  static Outcome withinOneCommit(Turn turn, Outcome outcome) {
+    return outcome instanceof Outcome.Returned && !turn.changes().fitOneCommit()
+        ? WRITES_TOO_MUCH
+        : outcome;
+  }
+
+  /** Adds what a turn's calls have to save with it, and to say in its reply. */
+  static void record(CallingTurn calls, Turn turn, Outcome outcome, Reply.Builder reply) {
+    calls.record(turn, outcome);
+    reply.setRefusalOfNames(calls.refusalForCaller());
+    reply.setHasOutlivedKey(outcome instanceof Outcome.Failed && calls.hasOutlivedKey());
+  }
+}
