@@ -91,15 +91,10 @@ public final class Host implements Receiver {
 
   private final HostContext shared;
   final HostAdmission admission;
-  private final GuessCheck guesses;
-  private final WakeUps wakeUps;
-  private final MethodMeters.Index methodMeters;
-  private final HotObjects hotObjects;
-  private final Invitations invitations;
-  private final LongSupplier clock;
-  private final Request.Replier finisher = this::finish;
+  private final CallIntake intake;
+private final WakeUps wakeUps;
   private final Map<Integer, ShardClient> residences = new TreeMap<>();
-  private final Prefetcher prefetcher = new Prefetcher(this::activationsIn);
+  
   private long mapVersion;
 
   /** Until it has its tenancies it answers no ping, so edges go on choosing its stand-ins. */
@@ -152,13 +147,9 @@ public final class Host implements Receiver {
             asker,
             new Messaging(context, code, fence.stamping(router), effectThreads, memory),
             fence);
-    this.admission = new HostAdmission(shared, this::runsObjectOf, this::start);
-    this.methodMeters = new MethodMeters.Index(context.meters());
-    this.invitations = new Invitations(context);
-    this.hotObjects = new HotObjects(context.nanoTime());
-    this.clock = context::nanoTime;
-    this.guesses = new GuessCheck(shared, this::residenceOf);
-    this.wakeUps = new WakeUps(shared, this::residenceOf);
+    this.intake = new CallIntake(shared, residences, this::residenceOf, this::release);
+ this.admission = intake.admission;
+this.wakeUps = new WakeUps(shared, this::residenceOf);
     Gauge.builder("tenure.host.activations", () -> activationCount).register(context.meters());
     context.loop().every(TICK, this::tick);
     context
@@ -235,34 +226,12 @@ public final class Host implements Receiver {
     return shared.fence().isStuck();
   }
 
-  private void finish(Address edge, Call call, Reply.Builder reply) {
-    if (shared.claimPolicy().isImpaired() && reply.getStatus() == Status.OVERLOADED) {
-      // Not at once, since the object is in the middle of answering.
-      context.loop().execute(() -> release(call.getObject()));
-    }
-    admission.finish(edge, call, withLateness(call, reply));
-  }
 
-  private Reply.Builder withLateness(Call call, Reply.Builder reply) {
-    ShardClient shard =
-        reply.getStatus() == Status.DECLINED ? residences.get(call.getShard()) : null;
-    return shard != null && shard.isLate() ? reply.setHostIsLate(true) : reply;
-  }
 
-  /** A call that names no shard is a trial, which any host can run. */
-  private Optional<Status> refusalToClaimFor(Call call) {
-    ShardClient shard = residences.get(call.getShard());
-    return shard != null
-        ? shard.refusalToClaimFor(call)
-        : ClaimPolicy.refusalOf(call).filter(_ -> shared.claimPolicy().declines());
-  }
 
-  private boolean runsObjectOf(Call call) {
-    ShardClient shard = residences.get(call.getShard());
-    return shard != null && shard.runs(call.getObject());
-  }
 
-  private void release(String object) {
+
+    private void release(String object) {
     residences.values().stream()
         .map(ShardClient::activations)
         .map(activations -> activations == null ? null : activations.get(object))
@@ -283,7 +252,7 @@ public final class Host implements Receiver {
 
   /** The objects that have had the most calls lately. Any thread may ask. */
   public List<CallRate> hottestObjects() {
-    return hotObjects.hottest();
+    return intake.hotObjects.hottest();
   }
 
   /** Any thread may ask. */
@@ -311,7 +280,7 @@ public final class Host implements Receiver {
   @Override
   public void receive(Address from, Message message) {
     switch (message) {
-      case Call call -> take(from, call);
+      case Call call -> intake.takeAll(from, new Call[] {call}, 1);
       case BatchResult result -> {
         shared.fence().heard(result);
         residenceOf(result.getShard()).receive(result);
@@ -342,141 +311,36 @@ public final class Host implements Receiver {
     }
   }
 
+
+
+
+
+
+
+
+
   @Override
   public void expect(List<Message> coming) {
-    List<Call> calls = new ArrayList<>(coming.size());
-    for (Message message : coming) {
+    Call[] calls = coming.stream().filter(Call.class::isInstance).toArray(Call[]::new);
+    var _ = intake.prefetcher.find(calls, calls.length);
+  }
+
+  /** Calls that follow each other are taken together. */
+  public void receiveAll(Address from, List<Message> messages) {
+    var calls = new Call[Math.min(messages.size(), CallIntake.MOST_TOGETHER)];
+    int count = 0;
+    for (int i = 0; i < messages.size(); i++) {
+      Message message = messages.get(i);
       if (message instanceof Call call) {
-        calls.add(call);
+        calls[count++] = call;
       }
-    }
-    prefetcher.prefetch(calls);
-  }
-
-  private Activations activationsIn(int shard) {
-    ShardClient shardClient = residences.get(shard);
-    return shardClient == null ? null : shardClient.activations();
-  }
-
-  private void take(Address edge, Call call) {
-    Reply.Builder refusal = CallCheck.refusalOf(call, context.layout());
-    if (refusal != null) {
-      admission.send(edge, call, refusal);
-      return;
-    }
-    long wallMillis = context.loop().wallMillis();
-    if (!Deadline.fitsWallClock(call, wallMillis)) {
-      // Either clock may be wrong. If the edge still waits, it sends the call again by this one.
-      admission.send(edge, call, Tenancy.NOT_HERE.toBuilder().setWallMillis(wallMillis));
-      return;
-    }
-    if ((call.hasOrder() && !shared.subscriptions().takeInOrder(edge, call.getOrder()))
-        || shared.lacksIdSecret()
-        || shared.fence().comesTooEarly(call)) {
-      admission.send(edge, call, Tenancy.NOT_HERE.toBuilder());
-      return;
-    }
-    String typeName = ObjectNames.typeOf(call.getObject());
-    ObjectType type = shared.fence().present().typeOf(typeName, call.getObject());
-    Reply.Builder mistake = CallCheck.mistakeIn(call, typeName, type);
-    Work work = call.hasOrigin() ? workOfObject(call) : workOfEdge(call);
-    Optional<Status> declined = refusalToClaimFor(call);
-    long nowNanos = context.nanoTime();
-    if (mistake != null && !needsTurnDespite(mistake, call, work) && shared.fence().isCurrent()) {
-      admission.send(edge, call, mistake);
-    } else if (declined.isPresent()) {
-      admission.send(edge, call, withLateness(call, Reply.newBuilder().setStatus(declined.get())));
-    } else if (work instanceof Work.Signalled) {
-      // The calls that fill the host may be waiting for this very signal.
-      start(
-          new Request(
-              edge,
-              call,
-              typeName,
-              work,
-              admission::send,
-              admission.deadlineOf(edge, call, nowNanos, wallMillis)));
-    } else if (!admission.admit(call)) {
-      admission.send(edge, call, Replies.error(Status.OVERLOADED, HostAdmission.TOO_MANY_CALLS));
-    } else {
-      var request =
-          new Request(
-              edge,
-              call,
-              typeName,
-              work,
-              finisher,
-              admission.deadlineOf(edge, call, nowNanos, wallMillis));
-      request.bind(type, mistake);
-      observe(edge, request, nowNanos);
-      admission.schedule(request);
-    }
-  }
-
-  private static Work workOfEdge(Call call) {
-    return switch (call.getMethod()) {
-      case "" -> new Work.Join();
-      case Methods.DELETE -> new Work.Delete();
-      case Methods.END_QUARANTINE -> new Work.EndQuarantine();
-      case Methods.DEAD_LETTERS -> new Work.DeadLetters();
-      case Methods.QUERY_DATABASE -> new Work.QueryDatabase();
-      case Methods.RESTORE -> new Work.Restore();
-      default -> Work.Invoke.METHOD;
-    };
-  }
-
-  private Work workOfObject(Call call) {
-    if (call.getOrigin().hasEnvelope()) {
-      return new Work.Deliver(new IncomingMessage(shared.messaging(), call));
-    } else if (Methods.isSignal(call.getMethod())) {
-      return new Work.Signalled();
-    } else if (call.getMethod().equals(Methods.RELEASE_ANSWERS)) {
-      return new Work.Planned(KeptAnswers.release(call));
-    } else if (call.getOrigin().hasTransaction() && workOfEdge(call) instanceof Work.Invoke) {
-      return new Work.Step();
-    }
-    return workOfEdge(call);
-  }
-
-  private void start(Request request) {
-    Call call = request.call;
-    if (call.getShard() == 0) {
-      guesses.takeAsNew(request);
-    } else if (call.getGuessed()) {
-      guesses.take(request);
-    } else {
-      residenceOf(call.getShard()).offer(request);
-    }
-  }
-
-  /**
-   * Another jar or another token may have let the call through, and a repeat is owed that result.
-   * Another jar may also do so yet, so a socket's call to an unknown method has to be recorded.
-   */
-  private static boolean needsTurnDespite(Reply.Builder mistake, Call call, Work work) {
-    if (work instanceof Work.Deliver
-        || work instanceof Work.Planned
-        || work instanceof Work.Signalled) {
-      return true;
-    } else if (mistake.getStatus() == Status.FORBIDDEN && WebCalls.isMethod(call.getMethod())) {
-      // Otherwise anybody could have any object loaded, without a token.
-      return false;
-    }
-    boolean mayBeRepeat =
-        !call.getKey().isEmpty() && !call.getEdgeKey() && !call.getOrigin().getReadOnly();
-    return mayBeRepeat || (call.hasOrder() && mistake.getStatus() == Status.UNKNOWN_METHOD);
-  }
-
-  private void observe(Address edge, Request request, long nowNanos) {
-    Call call = request.call;
-    if (!request.isJoin() && request.mistake() == null) {
-      request.measure(methodMeters.of(request.typeName, call.getMethod()), clock, nowNanos);
-      if (hotObjects.count(call.getObject())) {
-        invitations.count(edge, call);
+      if (!(message instanceof Call) || count == calls.length || i == messages.size() - 1) {
+        intake.takeAll(from, calls, count);
+        count = 0;
       }
-    }
-    if (call.hasTrace()) {
-      request.traceWith(context.tracing());
+      if (!(message instanceof Call)) {
+        receive(from, message);
+      }
     }
   }
 
@@ -544,11 +408,9 @@ public final class Host implements Receiver {
     }
     shared.asker().tick();
     shared.fence().tick();
-    methodMeters.tick();
-    guesses.tick();
-    hotObjects.tick(context.nanoTime());
+    intake.tick();
     shared.costlyObjects().tick(context.nanoTime());
-    invitations.tick();
+    
     residences.values().forEach(ShardClient::tick);
     shared.memory().tick(residences.values().stream().mapToLong(ShardClient::recentKeyBytes).sum());
     admission.tick(residences);

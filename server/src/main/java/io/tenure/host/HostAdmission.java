@@ -59,7 +59,7 @@ final class HostAdmission {
   private final PauseDetector pauses;
   private final LoadShares shares;
   private final FairIntake intake;
-  private final Predicate<Call> runsObject;
+  
   private final Consumer<Request> starter;
 
   /** For each shard, how long its commits queue, as it counts against the target. */
@@ -74,8 +74,8 @@ final class HostAdmission {
   private long worstDelayNanos;
   private boolean isStopping;
 
-  HostAdmission(HostContext shared, Predicate<Call> runsObject, Consumer<Request> starter) {
-    this.runsObject = runsObject;
+  HostAdmission(HostContext shared,  Consumer<Request> starter) {
+    
     this.subscriptions = shared.subscriptions();
     this.context = shared.context();
     this.overload = shared.overload();
@@ -151,9 +151,6 @@ final class HostAdmission {
 
   /** Starts an admitted call, at once unless the loop is late. A socket's has to keep its order. */
   void schedule(Request request) {
-    if (!runsObject.test(request.call)) {
-      request.markAsStartingItsObject();
-    }
     boolean isLate = mailboxLagNanos > HostContext.MAILBOX_TARGET.toNanos() || !intake.isEmpty();
     if (isLate && !request.call.hasOrder()) {
       intake.add(request);

@@ -20,6 +20,15 @@ public final class Hashes {
     return mix(hash);
   }
 
+  /** The same for so many characters. */
+  public static long of(char[] text, int start, int length) {
+    long hash = FNV_BASIS;
+    for (int i = start; i < start + length; i++) {
+      hash = (hash ^ text[i]) * FNV_PRIME;
+    }
+    return mix(hash);
+  }
+
   /** The same for text that is the first so many bytes of some UTF-8. */
   public static long of(byte[] text, int length) {
     long hash = FNV_BASIS;

@@ -174,10 +174,8 @@ public final class StubbedHost {
     host.admission.send(EDGE, call, Reply.newBuilder().setStatus(Status.INTERRUPTED));
   }
 
-  /** Announces the calls first, as a mailbox does. */
   void takeBunch(List<Message> calls) {
-    host.expect(calls);
-    calls.forEach(call -> host.receive(EDGE, call));
+    host.receiveAll(EDGE, calls);
   }
 
   public void setNodeIsCatchingUp(boolean isCatchingUp) {

@@ -1,5 +1,6 @@
 package io.tenure.api.spi;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.TreeNode;
 import tools.jackson.core.io.IOContext;
@@ -67,6 +68,56 @@ public final class ReusedParser extends UTF8StreamJsonParser {
     _currInputRowStart = start;
     _tokenCount = 0;
     _lastClearedToken = null;
+  }
+
+  /**
+   * For a parser of valid UTF-8 that has just come to an object or an array. If that is spelled
+   * exactly as a copy of it would be, this checks it, moves to its end and returns its text.
+   * Otherwise it returns null, and stays where it is.
+   */
+  public String takeCompactContainer() {
+    int start = _inputPtr - 1;
+    int end = endIfCompact(_inputBuffer, start, _inputEnd);
+    if (end < 0) {
+      return null;
+    }
+    byte[] text = _inputBuffer;
+    skipChildren();
+    return new String(text, start, end - start, UTF_8);
+  }
+
+  /** Negative if it has white space, an escape that has another spelling, or no end. */
+  private static int endIfCompact(byte[] text, int start, int limit) {
+    int depth = 0;
+    for (int at = start; at < limit; at++) {
+      byte each = text[at];
+      if (each == '"') {
+        at = endOfCompactString(text, at + 1, limit);
+      } else if (each == '{' || each == '[') {
+        depth++;
+      } else if (each <= ' ' || depth == 0) {
+        return -1;
+      } else if ((each == '}' || each == ']') && --depth == 0) {
+        return at + 1;
+      }
+    }
+    return -1;
+  }
+
+  /** The place of the closing quote, or the limit if the string is not as a copy would have it. */
+  private static int endOfCompactString(byte[] text, int start, int limit) {
+    for (int at = start; at < limit; at++) {
+      byte each = text[at];
+      if (each == '"') {
+        return at;
+      } else if (each == '\\' && (++at == limit || "\"\\bfnrt".indexOf(text[at]) < 0)) {
+        return limit;
+      } else if ((each & 0xf0) == 0xf0) {
+        // It is up to the generator how a pair of surrogates is written.
+        return limit;
+      }
+    }
+    return limit;
   }
 
   /** Jackson calls this at the end of the text. */

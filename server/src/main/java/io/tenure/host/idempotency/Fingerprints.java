@@ -157,6 +157,7 @@ public final class Fingerprints {
       }
       return chain;
     }
-    return Hashes.of(parser.getString()) + (token == JsonToken.VALUE_STRING ? 1 : 0);
+    char[] text = parser.getStringCharacters();
+ return Hashes.of(text, parser.getStringOffset(), parser.getStringLength()) + (token == JsonToken.VALUE_STRING ? 1 : 0);
   }
 }

@@ -324,7 +324,8 @@ public final class Request extends CallingRequest {
   }
 
   public String kind() {
-    return method != null ? method.kind : type.name + "." + call.getMethod();
+    if (method != null) { return method.kind; }
+ return meters != null ? meters.kind() : type.name + "." + call.getMethod();
   }
 
   /** The arguments that the call itself carries. */

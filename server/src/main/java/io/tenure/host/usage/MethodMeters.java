@@ -62,6 +62,7 @@ public final class MethodMeters {
 
   private final MeterRegistry registry;
   private final Tags tags;
+ private final String kind;
   private final Timer waits;
   private final Counter turnSeconds;
   private final Map<Status, Counter> outcomes = new EnumMap<>(Status.class);
@@ -77,9 +78,7 @@ public final class MethodMeters {
  private int gatheredSuccesses;
   private long gatheredTurnNanos;
 
-  private MethodMeters(MeterRegistry registry, LongSupplier clock, String type, String method) { this.clock = clock;
-    this.registry = registry;
-    this.tags = Tags.of("type", type, "method", method);
+  private MethodMeters(MeterRegistry registry, LongSupplier clock, String type, String method) { this.clock = clock; this.kind = type + "." + method; this.registry = registry; this.tags = Tags.of("type", type, "method", method);
     this.waits =
         Timer.builder(BY_METHOD + "wait")
             .tags(tags)
@@ -90,7 +89,10 @@ public final class MethodMeters {
     counterOf(Status.OBJECT_FAILED);
   }
 
-  /** The clock by which waits are measured. */
+  /** The "type.method". */
+ public String kind() { return kind; }
+
+ /** The clock by which waits are measured. */
   public long nanoTime() {
     return clock.getAsLong();
   }

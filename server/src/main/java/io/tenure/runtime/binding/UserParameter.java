@@ -1,5 +1,6 @@
 package io.tenure.runtime.binding;
 
+import io.tenure.runtime.values.JsonTexts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.api.Json;
@@ -161,7 +162,7 @@ final class UserParameter {
   }
 
   /** Reads the value that the parser stands at. */
-  Object read(JsonParser in, Reading reading, GetterMarks marks) {
+  Object read(ReusedParser in, Reading reading, GetterMarks marks) {
     Object value = in.hasToken(JsonToken.VALUE_NULL) ? null : readPresent(in, reading, marks);
     if (optional) {
       return Optional.ofNullable(value);
@@ -180,7 +181,7 @@ final class UserParameter {
    * In a query a string goes without quotes, and anything else is JSON inside a string. Where the
    * type may be either, the client has to say that it means a string.
    */
-  Object readFromQuery(JsonParser string, boolean isMeantAsString) {
+  Object readFromQuery(ReusedParser string, boolean isMeantAsString) {
     boolean isCount =
         !isMeantAsString && isTime && PLAIN_COUNT.matcher(string.getString()).matches();
     if ((textual && !isCount) || (isMeantAsString && mayBeString())) {
@@ -233,8 +234,7 @@ final class UserParameter {
     };
   }
 
-  private Object readPresent(JsonParser in, Reading reading, GetterMarks marks) {
-    ObjectReader typed = readerFor(reading);
+  private Object readPresent(ReusedParser in, Reading reading, GetterMarks marks) {
     try {
       // The parser has these ready, and setting a reader up would cost more than the whole parse.
       if (boxedClass == String.class && in.hasToken(JsonToken.VALUE_STRING)) {
@@ -242,8 +242,15 @@ final class UserParameter {
       } else if (boxedClass == Long.class && in.hasToken(JsonToken.VALUE_NUMBER_INT)) {
         return in.getLongValue();
       } else if (boxedClass == Integer.class && in.hasToken(JsonToken.VALUE_NUMBER_INT)) {
-        return in.getIntValue();
+        return in.getIntValue(); }
+      String compact =
+          boxedClass == Json.class && in.currentToken().isStructStart()
+              ? in.takeCompactContainer()
+              : null;
+      if (compact != null) {
+        return JsonTexts.trusted(compact);
       }
+      ObjectReader typed = readerFor(reading);
       if (reading == Reading.STRICT && isFloatingPoint() && !in.currentToken().isNumeric()) {
         throw wrongType();
       }

@@ -231,7 +231,6 @@ class CallQueueTest {
     return new Request(
         Address.edgeLane("edge", 0),
         built,
-        "counter",
         Work.Invoke.METHOD,
         (_, _, _) -> {},
         deadline);

@@ -69,6 +69,24 @@ class StateCacheTest {
   }
 
   @Test
+  void smallValueThatIsWrittenAgain_changesNeitherWhatWasReadNorACopy() {
+    StateCache cache = StateCache.knownToBeEmpty();
+    byte[] key = {1, 'n'};
+    cache.write(key, ByteString.copyFromUtf8("one"), 1);
+    ByteString read = cache.stretchAt(key).get(key);
+    var rows = new Rows(0);
+    assertThat(cache.readUp(key, new byte[] {2}, 1, rows)).isNull();
+
+    cache.write(key, ByteString.copyFromUtf8("two"), 2);
+    StateCache copy = cache.copy();
+    cache.write(key, ByteString.copyFromUtf8("six"), 3);
+
+    assertThat(List.of(read, rows.value(0), copy.stretchAt(key).get(key), cache.stretchAt(key).get(key)))
+        .map(ByteString::toStringUtf8)
+        .containsExactly("one", "one", "two", "six");
+  }
+
+  @Test
   void writesOfACommit_keepNothingOfItsArray() {
     for (int length : List.of(0, 100, CachedRange.MOST_COPIED_BYTES + 1)) {
       StateCache cache = StateCache.knownToBeEmpty();

@@ -120,9 +120,8 @@ class ScriptOutcomesTest {
     var node = new NodeBudget(256 << 20);
     node.count(() -> bytes);
     var none = new Arguments(ByteString.copyFromUtf8("{}"), /* fromQuery= */ false);
-    Outcome outcome =
-        turn.runWithin(
-            node.new Claim(), () -> patient.newInstance("patient/x").run(method, none, turn));
+turn.runWithin(node.new Claim());
+    Outcome outcome = patient.newInstance("patient/x").run(method, none, turn);
     return turn.lackedRoom() ? "no room" : ((Outcome.Returned) outcome).json().toStringUtf8();
   }
 

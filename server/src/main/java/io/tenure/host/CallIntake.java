@@ -1,0 +1,298 @@
+package io.tenure.host;
+
+import com.google.protobuf.Message;
+import io.micrometer.core.instrument.Gauge;
+import io.tenure.cluster.Context;
+import io.tenure.cluster.GroupClient;
+import io.tenure.cluster.Layout;
+import io.tenure.flow.Deadline;
+import io.tenure.host.calls.KeptAnswers;
+import io.tenure.host.code.CodeSource;
+import io.tenure.host.lease.ClaimPolicy;
+import io.tenure.host.lease.IdleRelease;
+import io.tenure.host.object.Activation;
+import io.tenure.host.object.Activations;
+import io.tenure.host.object.CallCheck;
+import io.tenure.host.object.DeploymentFence;
+import io.tenure.host.object.HostContext;
+import io.tenure.host.object.Prefetcher;
+import io.tenure.host.object.Request;
+import io.tenure.host.object.Tenancy;
+import io.tenure.host.object.Work;
+import io.tenure.host.outbox.IncomingMessage;
+import io.tenure.host.reply.Replies;
+import io.tenure.host.rooms.Subscriptions;
+import io.tenure.host.shard.ShardClient;
+import io.tenure.host.state.MemoryBudget;
+import io.tenure.host.turn.Messaging;
+import io.tenure.host.usage.HotObjects;
+import io.tenure.host.usage.Invitations;
+import io.tenure.host.usage.MethodMeters;
+import io.tenure.payload.WebCalls;
+import io.tenure.runtime.CodeGate;
+import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.Turns;
+import io.tenure.runtime.outgoing.EffectThreads;
+import io.tenure.wire.Address;
+import io.tenure.wire.Answer;
+import io.tenure.wire.BatchResult;
+import io.tenure.wire.Call;
+import io.tenure.wire.CallRate;
+import io.tenure.wire.CallRouter;
+import io.tenure.wire.ClaimAhead;
+import io.tenure.wire.ClockReading;
+import io.tenure.wire.Contested;
+import io.tenure.wire.Echo;
+import io.tenure.wire.Group;
+import io.tenure.wire.Leader;
+import io.tenure.wire.Methods;
+import io.tenure.wire.ObjectNames;
+import io.tenure.wire.ObjectUse;
+import io.tenure.wire.Pace;
+import io.tenure.wire.Ping;
+import io.tenure.wire.PresenceReport;
+import io.tenure.wire.Receiver;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Shares;
+import io.tenure.wire.Status;
+import io.tenure.wire.Unsubscribe;
+import io.tenure.wire.WakeUp;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+import io.tenure.host.object.HostedMethod;
+import io.tenure.host.object.HostedType;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
+/** Takes the calls that reach one of a host's loops, up to the queues of their objects. */
+final class CallIntake {
+  /** More calls' objects would push each other out of the processor's nearest caches. */
+  static final int MOST_TOGETHER = 64;
+
+  final HostAdmission admission;
+  final HotObjects hotObjects;
+  final Prefetcher prefetcher = new Prefetcher(this::activationsIn);
+
+  private final Context context;
+  private final HostContext shared;
+  private final Map<Integer, ShardClient> residences;
+  private final IntFunction<ShardClient> residenceOf;
+  private final Consumer<String> release;
+  private final GuessCheck guesses;
+  private final MethodMeters.Index methodMeters;
+  private final Invitations invitations;
+  private final Request.Replier finisher = this::finish;
+
+  /**
+   * @param residenceOf adds a shard's client to the residences if it is not there yet
+   * @param release gives up an object
+   */
+  CallIntake(
+      HostContext shared,
+      Map<Integer, ShardClient> residences,
+      IntFunction<ShardClient> residenceOf,
+      Consumer<String> release) {
+    this.context = shared.context();
+    this.shared = shared;
+    this.residences = residences;
+    this.residenceOf = residenceOf;
+    this.release = release;
+    this.admission = new HostAdmission(shared, this::start);
+    this.methodMeters = new MethodMeters.Index(context.meters(), context::nanoTime);
+    this.invitations = new Invitations(context);
+    this.hotObjects = new HotObjects(context.nanoTime());
+    this.guesses = new GuessCheck(shared, residenceOf);
+  }
+
+  void tick() {
+    shared.types().keepOnly(shared.fence().present());
+    methodMeters.tick();
+    guesses.tick();
+    hotObjects.tick(context.nanoTime());
+    invitations.tick();
+  }
+
+  /** Takes the first so many. If the process is frozen among them, the rest only expire sooner. */
+  void takeAll(Address edge, Call[] calls, int count) {
+    if (count == 0) {
+      return;
+    }
+    Activation[] found = prefetcher.find(calls, count);
+    long wallMillis = context.loop().wallMillis();
+    long nowNanos = context.nanoTime();
+    for (int i = 0; i < count; i++) {
+      Call call = calls[i];
+      Reply.Builder refusal = CallCheck.refusalOf(call, context.layout());
+      if (refusal != null) {
+        admission.send(edge, call, refusal);
+      } else if (!Deadline.fitsWallClock(call, wallMillis)) {
+        // Either clock may be wrong. If the edge still waits, it sends the call again by this one.
+        admission.send(
+            edge, call, Tenancy.NOT_HERE.toBuilder().setWallMillis(context.loop().wallMillis()));
+      } else {
+        take(edge, call, found[i] == null || found[i].isClosed() ? null : found[i], nowNanos, wallMillis);
+      }
+    }
+  }
+
+  /** The activation is null if the object had none a moment ago. */
+  private void take(Address edge, Call call, Activation activation, long nowNanos, long wallMillis) {
+    Subscriptions.State ordering =
+        call.hasOrder() ? shared.subscriptions().takeInOrder(edge, call) : null;
+    if ((call.hasOrder() && ordering == null)
+        || shared.lacksIdSecret()
+        || (call.hasOrigin() && shared.fence().comesTooEarly(call))) {
+      admission.send(edge, call, Tenancy.NOT_HERE.toBuilder());
+      return;
+    }
+    HostedType type = activation == null ? null : activation.presentType();
+    type = type != null ? type : shared.types().of(shared.fence().present(), call.getObject());
+    HostedMethod method = type.methodOf(call.body());
+    if (method != null) {
+      call.body().useMethod(method.name);
+    }
+    Reply.Builder mistake = CallCheck.mistakeIn(call, type, method);
+    Work work;
+    if (call.hasOrigin()) {
+      work = workOfObject(call);
+    } else {
+      work = method != null && !method.looksBuiltIn ? Work.Invoke.METHOD : workOfEdge(call);
+    }
+    Status declined = activation != null ? null : refusalToClaimFor(call).orElse(null);
+    // The calls that fill the host may be waiting for a signal, so that needs no room.
+    boolean isSignal = work instanceof Work.Signalled;
+    if (mistake != null && !needsTurnDespite(mistake, call, work) && shared.fence().isCurrent()) {
+      admission.send(edge, call, mistake);
+    } else if (declined != null) {
+      admission.send(edge, call, withLateness(call, Reply.newBuilder().setStatus(declined)));
+    } else if (!isSignal && !admission.admit(call)) {
+      admission.send(edge, call, Replies.error(Status.OVERLOADED, HostAdmission.TOO_MANY_CALLS));
+    } else {
+      Deadline deadline = admission.deadlineOf(edge, call, nowNanos, wallMillis);
+      var request = new Request(edge, call, work, isSignal ? admission::send : finisher, deadline);
+      request.followOrderOf(ordering);
+      request.foundAt(activation);
+      if (isSignal) {
+        start(request);
+        return;
+      }
+      request.bind(type, method, mistake);
+      if (mistake == null && !request.isJoin()) {
+        observe(request, metersOf(call, type, method), nowNanos);
+      }
+      if (call.hasTrace()) {
+        request.traceWith(context.tracing());
+      }
+      if (activation == null || !activation.isGranted()) {
+        request.markAsStartingItsObject();
+      }
+      admission.schedule(request);
+    }
+  }
+
+  private MethodMeters metersOf(Call call, HostedType type, HostedMethod method) {
+    if (method == null) {
+      return methodMeters.of(type.name, call.getMethod());
+    } else if (method.meters == null) {
+      method.meters = methodMeters.of(type.name, method.name);
+    }
+    return method.meters;
+  }
+
+  private void observe(Request request, MethodMeters meters, long nowNanos) {
+    request.measure(meters, nowNanos);
+    if (hotObjects.count(request.call.getObject())) {
+      invitations.count(request.edge, request.call);
+    }
+  }
+
+  private static Work workOfEdge(Call call) {
+    return switch (call.getMethod()) {
+      case "" -> new Work.Join();
+      case Methods.DELETE -> new Work.Delete();
+      case Methods.END_QUARANTINE -> new Work.EndQuarantine();
+      case Methods.DEAD_LETTERS -> new Work.DeadLetters();
+      case Methods.QUERY_DATABASE -> new Work.QueryDatabase();
+      case Methods.RESTORE -> new Work.Restore();
+      default -> Work.Invoke.METHOD;
+    };
+  }
+
+  private Work workOfObject(Call call) {
+    if (call.getOrigin().hasEnvelope()) {
+      return new Work.Deliver(new IncomingMessage(shared.messaging(), call));
+    } else if (Methods.isSignal(call.getMethod())) {
+      return new Work.Signalled();
+    } else if (call.getMethod().equals(Methods.RELEASE_ANSWERS)) {
+      return new Work.Planned(KeptAnswers.release(call));
+    } else if (call.getOrigin().hasTransaction() && workOfEdge(call) instanceof Work.Invoke) {
+      return new Work.Step();
+    }
+    return workOfEdge(call);
+  }
+
+  /**
+   * Another jar or another token may have let the call through, and a repeat is owed that result.
+   * Another jar may also do so yet, so a socket's call to an unknown method has to be recorded.
+   */
+  private static boolean needsTurnDespite(Reply.Builder mistake, Call call, Work work) {
+    if (work instanceof Work.Deliver
+        || work instanceof Work.Planned
+        || work instanceof Work.Signalled) {
+      return true;
+    } else if (mistake.getStatus() == Status.FORBIDDEN && WebCalls.isMethod(call.getMethod())) {
+      // Otherwise anybody could have any object loaded, without a token.
+      return false;
+    }
+    boolean mayBeRepeat =
+        !call.getKey().isEmpty() && !call.getEdgeKey() && !call.getOrigin().getReadOnly();
+    return mayBeRepeat || (call.hasOrder() && mistake.getStatus() == Status.UNKNOWN_METHOD);
+  }
+
+  /** A call that names no shard is a trial, which any host can run. */
+  private Optional<Status> refusalToClaimFor(Call call) {
+    ShardClient shard = residences.get(call.getShard());
+    return shard != null
+        ? shard.refusalToClaimFor(call)
+        : ClaimPolicy.refusalOf(call).filter(_ -> shared.claimPolicy().declines());
+  }
+
+  private void start(Request request) {
+    Call call = request.call;
+    if (call.getShard() == 0) {
+      guesses.takeAsNew(request);
+    } else if (call.getGuessed()) {
+      guesses.take(request);
+    } else {
+      residenceOf.apply(call.getShard()).offer(request);
+    }
+  }
+
+  private Activations activationsIn(int shard) {
+    ShardClient shardClient = residences.get(shard);
+    return shardClient == null ? null : shardClient.activations();
+  }
+
+  private void finish(Address edge, Call call, Reply.Builder reply) {
+    if (shared.claimPolicy().isImpaired() && reply.getStatus() == Status.OVERLOADED) {
+      // Not at once, since the object is in the middle of answering.
+      context.loop().execute(() -> release.accept(call.getObject()));
+    }
+    admission.finish(edge, call, withLateness(call, reply));
+  }
+
+  private Reply.Builder withLateness(Call call, Reply.Builder reply) {
+    ShardClient shard =
+        reply.getStatus() == Status.DECLINED ? residences.get(call.getShard()) : null;
+    return shard != null && shard.isLate() ? reply.setHostIsLate(true) : reply;
+  }
+}
