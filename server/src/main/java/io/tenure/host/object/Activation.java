@@ -233,11 +233,9 @@ public final class Activation extends Resident
     return type;
   }
 
-  /** Its type if that is known to be the one in the host's present code, and otherwise null. */
+  /** Its type if it has one, and the host's present code has the same. Otherwise null. */
   public HostedType presentType() {
-    return type != null && !retiring && tenancy.shared.fence().present().equals(version)
-        ? type
-        : null;
+    return hasOutdatedType() ? null : type;
   }
 
   /**
@@ -272,7 +270,7 @@ public final class Activation extends Resident
   }
 
   private ObjectType typeIn(CodeVersion code) {
-    return code.typeOf(ObjectNames.typeOf(object), object);
+    return code.typeOf(type.name, object);
   }
 
   @Override
@@ -446,6 +444,11 @@ public final class Activation extends Resident
 
   public boolean hasIdledTooLong(long nowNanos) {
     return tenancy.shared.idleRelease().isDue(nowNanos - lastUsedNanos, longestPauseMillis);
+  }
+
+  /** Its hooks may keep it busy although nobody calls it, and they need its state too. */
+  public boolean hasRunLately(long nowNanos) {
+    return live.restedNanos(nowNanos) < tenancy.shared.idleRelease().soonest().toNanos();
   }
 
   private void cameBackAfter(long pauseMillis) {

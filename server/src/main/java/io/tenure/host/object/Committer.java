@@ -152,7 +152,7 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
   private void committed(Request request, Commit commit, long batch, StagedWrites staged) {
     assert !activation.isPrepared() || request.call.getMethod().equals(Methods.PREPARE)
         : "no commit may come between a promise and its verdict";
-    tenancy.countCommit();
+    tenancy.shared.commits().increment();
     activation.committing(request, commit, batch);
     live.committed(commit, batch, staged);
   }

@@ -145,6 +145,11 @@ public final class LiveObject {
     lastTurnEndedNanos = nowNanos;
   }
 
+  /** How long ago its code last ran to its end. */
+  long restedNanos(long nowNanos) {
+    return lastCostGrade < 0 ? Long.MAX_VALUE : nowNanos - lastTurnEndedNanos;
+  }
+
   int habit(long nowNanos) {
     return lastCostGrade < 0
         ? Habits.UNKNOWN

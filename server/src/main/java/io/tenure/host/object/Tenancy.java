@@ -68,7 +68,7 @@ public final class Tenancy implements TenancyView {
   private long validInPassNanos;
   private long gateOpenedNanos;
   private long oldestFreshKeyMillis;
-  private int uncountedCommits;
+  
 
   /** The highest index of the log that any of its activations is based on. */
   private long reachedIndex;
@@ -274,15 +274,7 @@ public final class Tenancy implements TenancyView {
     return gateOpenedNanos;
   }
 
-  /** All loops share the meter, so it hears of commits once for each batch. */
-  void countCommit() {
-    uncountedCommits++;
-  }
 
-  private void flushCommitCount() {
-    shared.commits().increment(uncountedCommits);
-    uncountedCommits = 0;
-  }
 
   private void checkWindow() {
     if (isWindowFull == stream.hasRoom()) {
@@ -323,7 +315,7 @@ public final class Tenancy implements TenancyView {
     reach(result.getIndex());
     shares.applied(result);
     gate.release(stream.lastApplied());
- flushCommitCount();
+ 
     recentKeys.forgetOld(stream.lastApplied(), nanoTime());
     claims.applied(result.getNumber());
     result.getClaimsList().forEach(this::decided);
@@ -387,7 +379,7 @@ public final class Tenancy implements TenancyView {
 
   /** Drops every object. Whatever was not known to be durable is left to the edges to retry. */
   public void end() {
-    flushCommitCount();
+    
  gate.abandon();
     loads.end();
     claims.end();

@@ -68,8 +68,9 @@ final class IdleSweep {
     }
     if (!activation.isInUse()) {
       activation.retire();
-    } else {
-      activation.hibernate();
+    } else if (activation.hasRunLately(nowNanos)) {
+ return false;
+ } else { activation.hibernate();
       activation.markUsed();
     }
     return true;

@@ -34,7 +34,7 @@ public final class CachedRange {
   private static final int OVERHEAD_BYTES = 80;
 
   /** A new array has this share to spare, so a byte that is written moves about so many others. */
-  private static final int SPARE_PARTS = 3;
+  private static final int SPARE_PARTS = 4;
 
   private static final int VALUE_LENGTH_START = Character.BYTES;
   private static final int KEY_START = VALUE_LENGTH_START + Integer.BYTES;
