@@ -10,6 +10,7 @@ import io.tenure.host.lease.IdleRelease;
 import io.tenure.loop.ManualLoop;
 import io.tenure.quillroom.Counter;
 import io.tenure.runtime.Application;
+import io.tenure.runtime.Turns;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClusterMap;
@@ -27,11 +28,7 @@ class TrialsTest {
   private final List<Reply> replies = new ArrayList<>();
   private final StubbedHost host =
       new StubbedHost(
-          loop,
-          (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get())),
-          IdleRelease.after(ofMinutes(10)),
-          1L << 30,
-          replies::add);
+          loop, Turns.unwatchedOn(loop), IdleRelease.after(ofMinutes(10)), 1L << 30, replies::add);
 
   private Application jar = Application.of(Counter.class);
 
