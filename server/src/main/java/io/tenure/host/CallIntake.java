@@ -1,20 +1,15 @@
 package io.tenure.host;
 
-import com.google.protobuf.Message;
-import io.micrometer.core.instrument.Gauge;
 import io.tenure.cluster.Context;
-import io.tenure.cluster.GroupClient;
-import io.tenure.cluster.Layout;
 import io.tenure.flow.Deadline;
 import io.tenure.host.calls.KeptAnswers;
-import io.tenure.host.code.CodeSource;
 import io.tenure.host.lease.ClaimPolicy;
-import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.object.Activation;
 import io.tenure.host.object.Activations;
 import io.tenure.host.object.CallCheck;
-import io.tenure.host.object.DeploymentFence;
 import io.tenure.host.object.HostContext;
+import io.tenure.host.object.HostedMethod;
+import io.tenure.host.object.HostedType;
 import io.tenure.host.object.Prefetcher;
 import io.tenure.host.object.Request;
 import io.tenure.host.object.Tenancy;
@@ -23,53 +18,17 @@ import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.shard.ShardClient;
-import io.tenure.host.state.MemoryBudget;
-import io.tenure.host.turn.Messaging;
 import io.tenure.host.usage.HotObjects;
 import io.tenure.host.usage.Invitations;
 import io.tenure.host.usage.MethodMeters;
 import io.tenure.payload.WebCalls;
-import io.tenure.runtime.CodeGate;
-import io.tenure.runtime.ObjectType;
-import io.tenure.runtime.Turns;
-import io.tenure.runtime.outgoing.EffectThreads;
 import io.tenure.wire.Address;
-import io.tenure.wire.Answer;
-import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
-import io.tenure.wire.CallRate;
-import io.tenure.wire.CallRouter;
-import io.tenure.wire.ClaimAhead;
-import io.tenure.wire.ClockReading;
-import io.tenure.wire.Contested;
-import io.tenure.wire.Echo;
-import io.tenure.wire.Group;
-import io.tenure.wire.Leader;
 import io.tenure.wire.Methods;
-import io.tenure.wire.ObjectNames;
-import io.tenure.wire.ObjectUse;
-import io.tenure.wire.Pace;
-import io.tenure.wire.Ping;
-import io.tenure.wire.PresenceReport;
-import io.tenure.wire.Receiver;
 import io.tenure.wire.Reply;
-import io.tenure.wire.Shares;
 import io.tenure.wire.Status;
-import io.tenure.wire.Unsubscribe;
-import io.tenure.wire.WakeUp;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
-import java.util.function.Function;
-import java.util.function.IntSupplier;
-import java.util.function.LongSupplier;
-import io.tenure.host.object.HostedMethod;
-import io.tenure.host.object.HostedType;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
@@ -80,13 +39,13 @@ final class CallIntake {
 
   final HostAdmission admission;
   final HotObjects hotObjects;
-  final Prefetcher prefetcher = new Prefetcher(this::activationsIn);
 
   private final Context context;
   private final HostContext shared;
   private final Map<Integer, ShardClient> residences;
   private final IntFunction<ShardClient> residenceOf;
   private final Consumer<String> release;
+  private final Prefetcher prefetcher = new Prefetcher(this::activationsIn);
   private final GuessCheck guesses;
   private final MethodMeters.Index methodMeters;
   private final Invitations invitations;
@@ -139,13 +98,19 @@ final class CallIntake {
         admission.send(
             edge, call, Tenancy.NOT_HERE.toBuilder().setWallMillis(context.loop().wallMillis()));
       } else {
-        take(edge, call, found[i] == null || found[i].isClosed() ? null : found[i], nowNanos, wallMillis);
+        take(
+            edge,
+            call,
+            found[i] == null || found[i].isClosed() ? null : found[i],
+            nowNanos,
+            wallMillis);
       }
     }
   }
 
   /** The activation is null if the object had none a moment ago. */
-  private void take(Address edge, Call call, Activation activation, long nowNanos, long wallMillis) {
+  private void take(
+      Address edge, Call call, Activation activation, long nowNanos, long wallMillis) {
     Subscriptions.State ordering =
         call.hasOrder() ? shared.subscriptions().takeInOrder(edge, call) : null;
     if ((call.hasOrder() && ordering == null)

@@ -5,30 +5,16 @@ import io.micrometer.core.instrument.Gauge;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.GroupClient;
 import io.tenure.cluster.Layout;
-import io.tenure.flow.Deadline;
-import io.tenure.host.calls.KeptAnswers;
 import io.tenure.host.code.CodeSource;
-import io.tenure.host.lease.ClaimPolicy;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.object.Activation;
-import io.tenure.host.object.Activations;
 import io.tenure.host.object.CallCheck;
 import io.tenure.host.object.DeploymentFence;
 import io.tenure.host.object.HostContext;
-import io.tenure.host.object.Prefetcher;
-import io.tenure.host.object.Request;
-import io.tenure.host.object.Tenancy;
-import io.tenure.host.object.Work;
-import io.tenure.host.outbox.IncomingMessage;
-import io.tenure.host.reply.Replies;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.shard.ShardClient;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.host.turn.Messaging;
-import io.tenure.host.usage.HotObjects;
-import io.tenure.host.usage.Invitations;
-import io.tenure.host.usage.MethodMeters;
-import io.tenure.payload.WebCalls;
 import io.tenure.runtime.CodeGate;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Turns;
@@ -45,20 +31,15 @@ import io.tenure.wire.Contested;
 import io.tenure.wire.Echo;
 import io.tenure.wire.Group;
 import io.tenure.wire.Leader;
-import io.tenure.wire.Methods;
-import io.tenure.wire.ObjectNames;
 import io.tenure.wire.ObjectUse;
 import io.tenure.wire.Pace;
 import io.tenure.wire.Ping;
 import io.tenure.wire.PresenceReport;
 import io.tenure.wire.Receiver;
-import io.tenure.wire.Reply;
 import io.tenure.wire.Shares;
-import io.tenure.wire.Status;
 import io.tenure.wire.Unsubscribe;
 import io.tenure.wire.WakeUp;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -67,7 +48,6 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
-import java.util.function.LongSupplier;
 
 /**
  * The host role. Renewals are sent from the same loop that serves calls, so a host whose loop is
@@ -92,9 +72,9 @@ public final class Host implements Receiver {
   private final HostContext shared;
   final HostAdmission admission;
   private final CallIntake intake;
-private final WakeUps wakeUps;
+  private final WakeUps wakeUps;
   private final Map<Integer, ShardClient> residences = new TreeMap<>();
-  
+
   private long mapVersion;
 
   /** Until it has its tenancies it answers no ping, so edges go on choosing its stand-ins. */
@@ -148,8 +128,8 @@ private final WakeUps wakeUps;
             new Messaging(context, code, fence.stamping(router), effectThreads, memory),
             fence);
     this.intake = new CallIntake(shared, residences, this::residenceOf, this::release);
- this.admission = intake.admission;
-this.wakeUps = new WakeUps(shared, this::residenceOf);
+    this.admission = intake.admission;
+    this.wakeUps = new WakeUps(shared, this::residenceOf);
     Gauge.builder("tenure.host.activations", () -> activationCount).register(context.meters());
     context.loop().every(TICK, this::tick);
     context
@@ -226,12 +206,7 @@ this.wakeUps = new WakeUps(shared, this::residenceOf);
     return shared.fence().isStuck();
   }
 
-
-
-
-
-
-    private void release(String object) {
+  private void release(String object) {
     residences.values().stream()
         .map(ShardClient::activations)
         .map(activations -> activations == null ? null : activations.get(object))
@@ -311,21 +286,8 @@ this.wakeUps = new WakeUps(shared, this::residenceOf);
     }
   }
 
-
-
-
-
-
-
-
-
-  @Override
-  public void expect(List<Message> coming) {
-    Call[] calls = coming.stream().filter(Call.class::isInstance).toArray(Call[]::new);
-    var _ = intake.prefetcher.find(calls, calls.length);
-  }
-
   /** Calls that follow each other are taken together. */
+  @Override
   public void receiveAll(Address from, List<Message> messages) {
     var calls = new Call[Math.min(messages.size(), CallIntake.MOST_TOGETHER)];
     int count = 0;
@@ -410,7 +372,7 @@ this.wakeUps = new WakeUps(shared, this::residenceOf);
     shared.fence().tick();
     intake.tick();
     shared.costlyObjects().tick(context.nanoTime());
-    
+
     residences.values().forEach(ShardClient::tick);
     shared.memory().tick(residences.values().stream().mapToLong(ShardClient::recentKeyBytes).sum());
     admission.tick(residences);

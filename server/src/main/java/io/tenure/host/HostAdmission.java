@@ -22,7 +22,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
-import java.util.function.Predicate;
 
 /**
  * Bounds the calls that a host holds, from their arrival until their reply. Its loop and its shards
@@ -59,7 +58,7 @@ final class HostAdmission {
   private final PauseDetector pauses;
   private final LoadShares shares;
   private final FairIntake intake;
-  
+
   private final Consumer<Request> starter;
 
   /** For each shard, how long its commits queue, as it counts against the target. */
@@ -74,8 +73,8 @@ final class HostAdmission {
   private long worstDelayNanos;
   private boolean isStopping;
 
-  HostAdmission(HostContext shared,  Consumer<Request> starter) {
-    
+  HostAdmission(HostContext shared, Consumer<Request> starter) {
+
     this.subscriptions = shared.subscriptions();
     this.context = shared.context();
     this.overload = shared.overload();

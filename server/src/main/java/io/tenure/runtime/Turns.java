@@ -39,12 +39,6 @@ public interface Turns {
     run(TurnTask.of(kind, ticket, code, finished, abandoned));
   }
 
-  default void run(TurnTask task, java.util.function.LongSupplier clock) {
-    long[] ran = new long[1];
-    run(task.kind(), task.ticket(), () -> { long at = clock.getAsLong(); try { return task.run(at); } finally { ran[0] = clock.getAsLong() - at; } },
-      outcome -> task.finished(outcome, ran[0], clock.getAsLong()), task::abandoned);
-  }
-
   /** Whether so few turns have run that the JVM is probably still compiling their path. */
   default boolean isCold() {
     return false;

@@ -1,6 +1,5 @@
 package io.tenure.wire;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import static io.tenure.wire.PartBuffer.HEADER_BYTES;
 import static io.tenure.wire.PartBuffer.checkedEndOfCounted;
 import static io.tenure.wire.PartBuffer.endOf;
@@ -11,7 +10,7 @@ import static io.tenure.wire.PartBuffer.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.UUID;
 
 /**
@@ -60,7 +59,6 @@ public final class CommitKey {
     out.add(record.value);
     out.end(part, record.text == null ? Commit.UUID_KEY : Commit.TEXT_KEY);
   }
-
 
   /** Without the fields that have a place of their own. */
   public static KeyRecord.Builder restOf(KeyRecord record) {

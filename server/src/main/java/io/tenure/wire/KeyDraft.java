@@ -1,12 +1,12 @@
 package io.tenure.wire;
 
-import java.util.Objects;
 import com.google.protobuf.ByteString;
+import java.util.Objects;
 import java.util.UUID;
 
 /**
- * A {@link KeyRecord} on its way into a commit. It has the parts of a {@link CommitKey}, and so most
- * calls need neither a string for their key nor a protobuf message.
+ * A {@link KeyRecord} on its way into a commit. It has the parts of a {@link CommitKey}, and so
+ * most calls need neither a string for their key nor a protobuf message.
  */
 public final class KeyDraft {
   /** Null for a UUIDv7 in small letters. */

@@ -1,9 +1,10 @@
 package io.tenure.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.UUID;
+
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.UUID;
 
 /** Idempotency keys. A UUIDv7 carries the time at which it was made; any other key is opaque. */
 public final class Keys {

@@ -1,6 +1,5 @@
 package io.tenure.wire;
 
-import java.util.Arrays;
 import static io.tenure.wire.PartBuffer.HEADER_BYTES;
 import static io.tenure.wire.PartBuffer.checkedEndOf;
 import static io.tenure.wire.PartBuffer.checkedEndOfCounted;
@@ -14,6 +13,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -154,8 +154,8 @@ public final class Operations {
   }
 
   /**
-   * The operations of one batch, in an array that the batch then shares. The next batch may go on in
-   * the rest of that array, since nothing that is finished is ever written again.
+   * The operations of one batch, in an array that the batch then shares. The next batch may go on
+   * in the rest of that array, since nothing that is finished is ever written again.
    */
   public static final class Builder {
     private PartBuffer out;
@@ -239,7 +239,8 @@ public final class Operations {
       return count;
     }
 
-    public int size() { return finishedBytes - start;
+    public int size() {
+      return finishedBytes - start;
     }
 
     public ByteString build() {

@@ -32,7 +32,8 @@ final class TelemetryCosts {
 
   static void main() {
     var prometheus = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    var methods = new MethodMeters.Index(new CompositeMeterRegistry().add(prometheus), System::nanoTime);
+    var methods =
+        new MethodMeters.Index(new CompositeMeterRegistry().add(prometheus), System::nanoTime);
     measure(
         "metrics by method",
         i -> {

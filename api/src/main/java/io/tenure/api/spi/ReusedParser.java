@@ -1,6 +1,7 @@
 package io.tenure.api.spi;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.TreeNode;
 import tools.jackson.core.io.IOContext;

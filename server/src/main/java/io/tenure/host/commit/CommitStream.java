@@ -116,7 +116,7 @@ public final class CommitStream {
       seal();
     }
     operations.expect(expectedBytes);
- return operations.beginCommit(object);
+    return operations.beginCommit(object);
   }
 
   /** The batch that carries a commit, and the commit as it lies in there. */

@@ -1,11 +1,10 @@
 package io.tenure.host.commit;
 
-import java.util.Collections;
-import java.util.ArrayDeque;
 import io.tenure.flow.Limiter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -121,7 +120,9 @@ public final class OutputGate {
       sum += outputs.get(i).touch();
     }
     touched = sum;
-    for (int i = 0; i < outputs.size(); i++) { due.add(outputs.get(i)); }
+    for (int i = 0; i < outputs.size(); i++) {
+      due.add(outputs.get(i));
+    }
     outputs.clear();
   }
 

@@ -1,10 +1,9 @@
 package io.tenure.host.idempotency;
 
-import java.util.UUID;
-import io.tenure.wire.KeyDraft;
 import com.google.protobuf.ByteString;
 import io.tenure.host.reply.Replies;
 import io.tenure.runtime.outgoing.TurnClock;
+import io.tenure.wire.KeyDraft;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
 import io.tenure.wire.MessageIds;
@@ -12,6 +11,7 @@ import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * What the record of a key means when the call comes from an object, or calls one.
@@ -57,11 +57,14 @@ public final class CallRecords {
     if (!isFailure(first) || !origin.getIsSavedWork() || !isLater(request, first)) {
       return null;
     }
-    return KeyDraft.of(first.toBuilder().setKey(request.call.getKey())
-        .clearMarkerKey()
-        .clearFiledMillis()
-        .setCallNumber(origin.getCallNumber())
-        .setRecordedMillis(wallMillis).build());
+    return KeyDraft.of(
+        first.toBuilder()
+            .setKey(request.call.getKey())
+            .clearMarkerKey()
+            .clearFiledMillis()
+            .setCallNumber(origin.getCallNumber())
+            .setRecordedMillis(wallMillis)
+            .build());
   }
 
   /**
@@ -91,7 +94,8 @@ public final class CallRecords {
   /** The record of a reply, with what further attempts under the key need to know. */
   public static KeyDraft of(KeyedRequest request, Reply.Builder reply, long wallMillis) {
     long fingerprint = Fingerprints.of(request.call);
-    var record = new KeyDraft(fingerprint, reply.getStatus().getNumber(), reply.getValue(), wallMillis);
+    var record =
+        new KeyDraft(fingerprint, reply.getStatus().getNumber(), reply.getValue(), wallMillis);
     UUID packed = request.packedKey;
     if (packed == null) {
       record.setKey(request.call.getKey());
@@ -136,8 +140,8 @@ public final class CallRecords {
     }
     Reply.Builder cutShort = Replies.error(Status.CALLEE_TIMED_OUT, "the turn was cut short");
     KeyDraft record = of(request, cutShort, wallMillis);
- record.rest().setIsUnfinished(true).setMayHaveChangedOthers(true);
- return record;
+    record.rest().setIsUnfinished(true).setMayHaveChangedOthers(true);
+    return record;
   }
 
   private static boolean isLater(KeyedRequest request, KeyRecord first) {

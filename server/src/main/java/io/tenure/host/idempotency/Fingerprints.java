@@ -158,6 +158,7 @@ public final class Fingerprints {
       return chain;
     }
     char[] text = parser.getStringCharacters();
- return Hashes.of(text, parser.getStringOffset(), parser.getStringLength()) + (token == JsonToken.VALUE_STRING ? 1 : 0);
+    return Hashes.of(text, parser.getStringOffset(), parser.getStringLength())
+        + (token == JsonToken.VALUE_STRING ? 1 : 0);
   }
 }

@@ -67,8 +67,8 @@ public final class KeyCheck {
   }
 
   /**
-   * Whether the call's key is later than all that this object has had, and not too old. All forms of
-   * a key carry the same time, so none of them can have been used.
+   * Whether the call's key is later than all that this object has had, and not too old. All forms
+   * of a key carry the same time, so none of them can have been used.
    */
   public boolean isCertainlyNew(KeyedRequest request, long oldestFreshMillis) {
     long millis = request.keyMillis();
@@ -138,7 +138,9 @@ public final class KeyCheck {
       RecentKeys recent,
       long horizonMillis) {
     FoundKey own = checkKey(request, keys.getKey(), millis, stored, recent, horizonMillis);
-    if (own == null || !keys.hasRivalKey() || isAnswerTo(request, own)) { return own; }
+    if (own == null || !keys.hasRivalKey() || isAnswerTo(request, own)) {
+      return own;
+    }
     String rivalKey = keys.getRivalKey();
     FoundKey rival = checkKey(request, rivalKey, millis, storedRival, recent, horizonMillis);
     if (rival == null) {

@@ -1,11 +1,11 @@
 package io.tenure.host.idempotency;
 
-import java.util.UUID;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallLog;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
+import java.util.UUID;
 
 /** The part of a request that holds its idempotency key, and what storage has said of that. */
 public abstract class KeyedRequest {

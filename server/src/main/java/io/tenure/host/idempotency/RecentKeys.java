@@ -16,9 +16,9 @@ import java.util.UUID;
  *
  * <p>Every write adds a record, and few are ever looked up. So the records' bytes are copied end to
  * end into pages, which gives the collector nothing to follow. They are numbered, and their figures
- * are kept in a ring. Each names the previous one in its hash bucket, and such a chain simply ends at
- * a number that has been forgotten. So forgetting a record reads neither it nor the hash table, which
- * have both left the processor's cache by then. Records are put into their buckets only when
+ * are kept in a ring. Each names the previous one in its hash bucket, and such a chain simply ends
+ * at a number that has been forgotten. So forgetting a record reads neither it nor the hash table,
+ * which have both left the processor's cache by then. Records are put into their buckets only when
  * something is looked up, so that their waits for memory overlap.
  */
 public final class RecentKeys {

@@ -3,7 +3,6 @@ package io.tenure.host.idempotency;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallerKeys;
 import io.tenure.wire.FoundKey;
-import io.tenure.wire.KeyRecord;
 import io.tenure.wire.KeySpellings;
 import io.tenure.wire.Keys;
 import java.util.function.BiConsumer;
@@ -51,7 +50,6 @@ public final class UsualSpelling {
   public static Call keysOf(KeyedRequest request) {
     return request.usualSpelling == null ? request.call : request.usualSpelling.keys;
   }
-
 
   /** Asks storage afresh. {@code find} takes a key, and what to do with the answer. */
   public void lookUp(BiConsumer<String, Consumer<FoundKey>> find) {

@@ -29,7 +29,6 @@ import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Commit;
 import io.tenure.wire.DeadLetter;
 import io.tenure.wire.MessageId;
-import io.tenure.wire.ObjectNames;
 import io.tenure.wire.RegistryCalls;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Signal;
@@ -121,8 +120,8 @@ public final class Activation extends Resident
   }
 
   /**
-   * Reads a little of what a turn needs so many links from here, for the {@link Prefetcher}. The sum
-   * means nothing.
+   * Reads a little of what a turn needs so many links from here, for the {@link Prefetcher}. The
+   * sum means nothing.
    */
   int touch(int depth) {
     int own = depth == 0 ? object.hashCode() + chargedBytes : depth == 1 ? object.length() : 0;
@@ -695,7 +694,6 @@ public final class Activation extends Resident
         attached.subscribers.stream().filter(other -> !other.equals(id)).toList();
     rest();
   }
-
 
   /** Starts the next call, unless something has to happen first; that will call this again. */
   public void advance() {

@@ -1,6 +1,7 @@
 package io.tenure.host.object;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tenure.wire.CallBody;
 import io.tenure.wire.Hashes;
 import java.util.ArrayList;
@@ -42,7 +43,7 @@ public final class Activations {
   /** The same for a call's object, without making a string of its name. */
   public Activation get(CallBody call) {
     int hash = hashOf(call);
- return find(firstInSlot(hash), hash, call);
+    return find(firstInSlot(hash), hash, call);
   }
 
   /** Searches the slot that starts with this one, which may be null. */
@@ -118,7 +119,8 @@ public final class Activations {
   /** Salted, or a caller could choose names that all fall into one slot. */
   int hashOf(String object) {
     byte[] name = object.getBytes(UTF_8);
-    return hashOf(name, name.length); }
+    return hashOf(name, name.length);
+  }
 
   int hashOf(CallBody call) {
     return hashOf(call.text(), call.methodAt());

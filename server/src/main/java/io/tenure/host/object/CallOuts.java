@@ -1,51 +1,25 @@
 package io.tenure.host.object;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.tenure.flow.Limiter;
-import io.tenure.flow.NodeBudget;
 import io.tenure.host.calls.CallingTurn;
-import io.tenure.host.calls.TransactionRows;
-import io.tenure.host.commit.OutputGate;
-import io.tenure.host.idempotency.CallRecords;
-import io.tenure.host.lease.TurnDelays;
 import io.tenure.host.reply.Replies;
-import io.tenure.host.rooms.EventRateLimiter;
-import io.tenure.host.rooms.Subscriptions;
-import io.tenure.host.state.IntrusiveList;
-import io.tenure.host.turn.OutboxAllowance;
-import io.tenure.host.turn.StagedWrites;
 import io.tenure.host.turn.Turn;
-import io.tenure.host.turn.Upkeep;
-import io.tenure.runtime.CodeGate;
-import io.tenure.runtime.Forecast;
 import io.tenure.runtime.Outcome;
-import io.tenure.runtime.Ticket;
-import io.tenure.runtime.TurnState;
-import io.tenure.runtime.Turns;
 import io.tenure.runtime.outgoing.CallJournal;
-import io.tenure.runtime.outgoing.RandomIds;
-import io.tenure.wire.KeyRecord;
 import io.tenure.wire.ListedStep;
-import io.tenure.wire.Load;
 import io.tenure.wire.Methods;
 import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Reply;
-import io.tenure.wire.RestoreHead;
 import io.tenure.wire.Status;
-import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * The part of a {@link TurnRunner}'s work that involves other objects: turns that call them, steps
  * of their transactions, and their signals.
  */
 final class CallOuts {
-private static final Outcome WRITES_TOO_MUCH =
+  private static final Outcome WRITES_TOO_MUCH =
       new Outcome.Failed(
           "together, the calls of one turn to this object write more than a turn may");
 
-  
   private final TurnRunner runner;
   private final Activation activation;
   private final Tenancy tenancy;
@@ -173,7 +147,9 @@ private static final Outcome WRITES_TOO_MUCH =
     // While another turn uses the cache, the object is not prepared, and a signal changes no row.
     Turn turn = runner.phase == TurnRunner.Phase.WORKING ? Turn.onEmptyState() : live.newTurn();
     var answer = (Start.Answer) request.work.prepare(request, activation, turn);
-    runner.committer().send(runner.committer().commit(request, turn, answer.record(), answer.reply()));
+    runner
+        .committer()
+        .send(runner.committer().commit(request, turn, answer.record(), answer.reply()));
     if (wasLocked) {
       activation.promiseChanged();
     }

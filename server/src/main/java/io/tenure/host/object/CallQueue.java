@@ -90,10 +90,10 @@ final class CallQueue {
   }
 
   boolean hasBacklog() {
- return backlog != null;
-}
+    return backlog != null;
+  }
 
- int pressure() {
+  int pressure() {
     return backlog == null ? 0 : backlog.detector.pressure(backlog.delayNanos(waiting.size()));
   }
 

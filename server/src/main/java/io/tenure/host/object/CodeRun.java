@@ -7,7 +7,9 @@ import io.tenure.runtime.Ticket;
 import io.tenure.runtime.TurnTask;
 import java.util.function.Supplier;
 
-/** One run of an object's code for the first of its calls. Only {@link #run} may be off the loop. */
+/**
+ * One run of an object's code for the first of its calls. Only {@link #run} may be off the loop.
+ */
 final class CodeRun extends TurnTask {
   final Request request;
   final Turn turn;

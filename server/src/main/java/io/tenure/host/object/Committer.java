@@ -1,6 +1,5 @@
 package io.tenure.host.object;
 
-import io.tenure.wire.KeyDraft;
 import io.tenure.host.calls.KeptAnswers;
 import io.tenure.host.commit.CommitStream;
 import io.tenure.host.idempotency.Fingerprints;
@@ -13,7 +12,7 @@ import io.tenure.wire.Call;
 import io.tenure.wire.CallerKeys;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Events;
-import io.tenure.wire.KeyRecord;
+import io.tenure.wire.KeyDraft;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Methods;
 import io.tenure.wire.Reply;
@@ -26,7 +25,6 @@ import io.tenure.wire.Status;
 record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
   /** Enough for a usual name, a key, and the headers of a commit. */
   private static final int FIXED_BYTES = 192;
-
 
   /**
    * Commits the turn, with the key's record unless that is null, and returns what it will send out.
@@ -48,7 +46,9 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
     }
     return new Response(
         request,
-        reply, tenancy, events,
+        reply,
+        tenancy,
+        events,
         turn.socketOutputs(),
         ClosedSockets.madeBy(turn),
         activation.subscribers(),
@@ -156,5 +156,4 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
     activation.committing(request, commit, batch);
     live.committed(commit, batch, staged);
   }
-
 }

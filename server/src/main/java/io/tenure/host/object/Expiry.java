@@ -1,40 +1,8 @@
 package io.tenure.host.object;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.tenure.flow.Limiter;
-import io.tenure.flow.NodeBudget;
-import io.tenure.host.calls.CallingTurn;
-import io.tenure.host.calls.TransactionRows;
-import io.tenure.host.commit.OutputGate;
-import io.tenure.host.idempotency.CallRecords;
-import io.tenure.host.lease.TurnDelays;
 import io.tenure.host.reply.Replies;
-import io.tenure.host.rooms.EventRateLimiter;
-import io.tenure.host.rooms.Subscriptions;
-import io.tenure.host.state.IntrusiveList;
-import io.tenure.host.turn.OutboxAllowance;
-import io.tenure.host.turn.StagedWrites;
-import io.tenure.host.turn.Turn;
-import io.tenure.host.turn.Upkeep;
-import io.tenure.runtime.CodeGate;
-import io.tenure.runtime.Forecast;
-import io.tenure.runtime.Outcome;
-import io.tenure.runtime.Ticket;
-import io.tenure.runtime.TurnState;
-import io.tenure.runtime.Turns;
-import io.tenure.runtime.outgoing.CallJournal;
-import io.tenure.runtime.outgoing.RandomIds;
-import io.tenure.wire.KeyRecord;
-import io.tenure.wire.ListedStep;
-import io.tenure.wire.Load;
-import io.tenure.wire.Methods;
-import io.tenure.wire.ObjectOrigin;
-import io.tenure.wire.Reply;
-import io.tenure.wire.RestoreHead;
 import io.tenure.wire.Status;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** Answers the calls of one object that are past their deadline, without running them. */
 final class Expiry {

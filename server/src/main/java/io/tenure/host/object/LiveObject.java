@@ -41,7 +41,6 @@ public final class LiveObject {
   /** Null while it has no strikes. */
   private Quarantine quarantine;
 
-
   private boolean isKnownToBeListed;
 
   private StateCache cache;
@@ -112,7 +111,8 @@ public final class LiveObject {
   }
 
   Quarantine quarantine() {
-    return quarantine == null ? Quarantine.NONE : quarantine; }
+    return quarantine == null ? Quarantine.NONE : quarantine;
+  }
 
   boolean hasStrikes() {
     return quarantine != null;
@@ -124,7 +124,8 @@ public final class LiveObject {
 
   /** The turn saves the change. */
   void setQuarantine(Quarantine changed, Turn turn) {
-    keep(changed); turn.setStrikes(changed.strikes());
+    keep(changed);
+    turn.setStrikes(changed.strikes());
   }
 
   long lastEvent() {

@@ -4,7 +4,8 @@ import io.tenure.wire.Call;
 import java.util.function.IntFunction;
 
 /**
- * Finds the objects of some calls, and brings what their turns will need into the processor's cache.
+ * Finds the objects of some calls, and brings what their turns will need into the processor's
+ * cache.
  *
  * <p>A turn on an object that has not been called lately spends most of its time waiting for
  * memory, one link of a chain after another. The processor can wait for many places at once, but

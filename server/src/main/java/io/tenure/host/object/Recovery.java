@@ -1,44 +1,18 @@
 package io.tenure.host.object;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.tenure.flow.Limiter;
-import io.tenure.flow.NodeBudget;
-import io.tenure.host.calls.CallingTurn;
 import io.tenure.host.calls.TransactionRows;
 import io.tenure.host.commit.OutputGate;
-import io.tenure.host.idempotency.CallRecords;
-import io.tenure.host.lease.TurnDelays;
 import io.tenure.host.reply.Replies;
-import io.tenure.host.rooms.EventRateLimiter;
-import io.tenure.host.rooms.Subscriptions;
-import io.tenure.host.state.IntrusiveList;
-import io.tenure.host.turn.OutboxAllowance;
-import io.tenure.host.turn.StagedWrites;
 import io.tenure.host.turn.Turn;
-import io.tenure.host.turn.Upkeep;
-import io.tenure.runtime.CodeGate;
-import io.tenure.runtime.Forecast;
-import io.tenure.runtime.Outcome;
-import io.tenure.runtime.Ticket;
 import io.tenure.runtime.TurnState;
-import io.tenure.runtime.Turns;
-import io.tenure.runtime.outgoing.CallJournal;
-import io.tenure.runtime.outgoing.RandomIds;
-import io.tenure.wire.KeyRecord;
-import io.tenure.wire.ListedStep;
-import io.tenure.wire.Load;
-import io.tenure.wire.Methods;
-import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Reply;
 import io.tenure.wire.RestoreHead;
 import io.tenure.wire.Status;
-import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** Finishes what an object's earlier owners, or an operator's restore, have left to be done. */
 final class Recovery {
-/** More would hold up the commits of the host's other objects. */
+  /** More would hold up the commits of the host's other objects. */
   private static final int RESTORED_PIECES_IN_FLIGHT = 4;
 
   private static final long RESTORE_REPORT_NANOS = 1_000_000_000;
@@ -50,7 +24,6 @@ final class Recovery {
               "the object's stored record of a transaction is damaged, so it takes no calls")
           .build();
 
-  
   private final TurnRunner runner;
   private final Activation activation;
   private final Tenancy tenancy;
@@ -87,7 +60,9 @@ final class Recovery {
     if (activation.isLocked()) {
       runner.woundWait().endCallsOf(activation.participant().holder());
     }
-    waiting.takeOut(it -> it.work instanceof Work.Signalled).forEach(runner.callOuts()::answerSignal);
+    waiting
+        .takeOut(it -> it.work instanceof Work.Signalled)
+        .forEach(runner.callOuts()::answerSignal);
   }
 
   /** The last step gives up the lease, so that no instance, cache or subscription outlives it. */
@@ -105,7 +80,7 @@ final class Recovery {
     }
     RestoreHead head = rows.head();
     runner.saveAside(turn, null);
- runner.trimCache();
+    runner.trimCache();
     if (head.getStage() == RestoreHead.Stage.DONE) {
       tenancy.release(activation);
     } else if (head.getCopied() % RESTORED_PIECES_IN_FLIGHT == 0) {

@@ -27,7 +27,6 @@ import io.tenure.wire.Status;
 import io.tenure.wire.TurnKeys;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -42,7 +41,6 @@ public final class Request extends CallingRequest {
   /** Null for a call that the host makes itself. */
   public final Address edge;
 
-  
   public final Work work;
 
   /** Null unless its type has made one, and once its turn has first run. */
@@ -80,28 +78,21 @@ public final class Request extends CallingRequest {
   private boolean startsItsObject;
   private CallTrace trace;
   private MethodMeters meters;
-  
+
   private long arrivedNanos;
 
-  public Request(
-      Address edge, Call call, Work work, Replier replier, Deadline deadline) {
+  public Request(Address edge, Call call, Work work, Replier replier, Deadline deadline) {
     super(call);
     this.deadline = deadline;
     this.edge = edge;
-    
+
     this.work = work;
     this.replier = replier;
   }
 
   /** A call that the host makes itself. It has no deadline. */
   public static Request ofHost(Call call, Work work, Consumer<Reply.Builder> then) {
-    return new Request(
-        null,
-        call,
-        
-        work,
-        (_, _, reply) -> then.accept(reply),
-        Deadline.NEVER);
+    return new Request(null, call, work, (_, _, reply) -> then.accept(reply), Deadline.NEVER);
   }
 
   /** Its object was not running here when it came. */
@@ -140,7 +131,11 @@ public final class Request extends CallingRequest {
             || (!isForOwnMethod() && call.getMethod().equals(WebCalls.READ))
             || isJoin()
             || work instanceof Work.QueryDatabase;
-    isOrdinary = work instanceof Work.Invoke && isForOwnMethod() && call.isPlain() && !call.getIsKeyGuessable();
+    isOrdinary =
+        work instanceof Work.Invoke
+            && isForOwnMethod()
+            && call.isPlain()
+            && !call.getIsKeyGuessable();
     boolean hasKey = call.body().hasKey();
     if (call.hasOrigin()) {
       isKeyed = hasKey && !isReadOnly && !call.getOrigin().hasTransaction();
@@ -220,15 +215,15 @@ public final class Request extends CallingRequest {
   @Override
   public boolean isKeyed() {
     return isKeyed;
-}
+  }
 
-/**
+  /**
    * Whether the key is looked up. An object's call may have been applied under another jar or in an
    * earlier format, and a repeat is owed that result.
    */
   public boolean needsKeyCheck() {
     return needsKeyCheck;
-}
+  }
 
   @Override
   protected boolean keepsIndependentFailures() {
@@ -324,16 +319,19 @@ public final class Request extends CallingRequest {
   }
 
   public String kind() {
-    if (method != null) { return method.kind; }
- return meters != null ? meters.kind() : type.name + "." + call.getMethod();
+    if (method != null) {
+      return method.kind;
+    }
+    return meters != null ? meters.kind() : type.name + "." + call.getMethod();
   }
 
   /** The arguments that the call itself carries. */
   public Arguments arguments() {
     if (call.isPlain()) {
- return new Arguments(call.getArguments(), call.getFromQuery(), Optional::empty, call.getSocket());
-}
- boolean isResultRead = call.hasOrigin() && !call.getOrigin().hasEnvelope();
+      return new Arguments(
+          call.getArguments(), call.getFromQuery(), Optional::empty, call.getSocket());
+    }
+    boolean isResultRead = call.hasOrigin() && !call.getOrigin().hasEnvelope();
     return new Arguments(
         call.getArguments(),
         call.getFromQuery() || call.getStringArgumentsCount() > 0,
@@ -368,7 +366,7 @@ public final class Request extends CallingRequest {
   /** Has the call's turns and its reply counted for its method. */
   public void measure(MethodMeters methodMeters, long nowNanos) {
     meters = methodMeters;
-    
+
     arrivedNanos = nowNanos;
   }
 

@@ -4,7 +4,6 @@ import io.tenure.host.commit.OutputGate;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.reply.SocketPayloads;
 import io.tenure.host.rooms.DirectMessages;
-import io.tenure.host.rooms.RecentCloses;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.turn.ClosedSockets;
 import io.tenure.runtime.SocketOutput;

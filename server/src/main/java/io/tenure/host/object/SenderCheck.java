@@ -60,7 +60,7 @@ final class SenderCheck {
     return null;
   }
 
-    /** A stranger who changes nothing must not learn the ids that the key's real sender will get. */
+  /** A stranger who changes nothing must not learn the ids that the key's real sender will get. */
   static boolean wouldShowIdsOfAFreeKey(Request request, Turn turn, Outcome outcome) {
     if (request.senderCheck != null) {
       return request.senderCheck.needsRunWithOtherIds();

@@ -1,9 +1,8 @@
 package io.tenure.host.object;
 
-import io.tenure.wire.KeyDraft;
 import io.tenure.host.idempotency.CallRecords;
 import io.tenure.runtime.Outcome;
-import io.tenure.wire.KeyRecord;
+import io.tenure.wire.KeyDraft;
 import io.tenure.wire.Reply;
 
 /** What a {@link Work} has decided at the start of its turn. The runner carries it out. */

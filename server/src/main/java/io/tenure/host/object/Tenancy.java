@@ -1,6 +1,5 @@
 package io.tenure.host.object;
 
-import io.tenure.loop.Loop;
 import io.tenure.cluster.Context;
 import io.tenure.host.commit.CommitStream;
 import io.tenure.host.commit.OutputGate;
@@ -12,6 +11,7 @@ import io.tenure.host.state.IntrusiveList;
 import io.tenure.host.state.Loads;
 import io.tenure.host.turn.Messaging;
 import io.tenure.host.turn.TenancyView;
+import io.tenure.loop.Loop;
 import io.tenure.wire.Answer;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Claim;
@@ -68,7 +68,6 @@ public final class Tenancy implements TenancyView {
   private long validInPassNanos;
   private long gateOpenedNanos;
   private long oldestFreshKeyMillis;
-  
 
   /** The highest index of the log that any of its activations is based on. */
   private long reachedIndex;
@@ -85,7 +84,7 @@ public final class Tenancy implements TenancyView {
       BooleanSupplier declinesClaims) {
     this.shared = shared;
     this.loop = shared.context().loop();
- this.shard = shard;
+    this.shard = shard;
     this.id = id;
     this.roundedTerm = roundedTerm;
     this.claims = new Claims(this);
@@ -143,7 +142,8 @@ public final class Tenancy implements TenancyView {
   }
 
   public long nanoTime() {
-    return loop.nanoTime(); }
+    return loop.nanoTime();
+  }
 
   /** See {@link Loop#passNanos}. */
   long passNanos() {
@@ -232,7 +232,9 @@ public final class Tenancy implements TenancyView {
 
   private boolean mayRun(int expectedBytes) {
     checkWindow();
-    return wasValidInThisPass() && hasRoomFor(expectedBytes) && shared.buffers().node().hasRoomFor(expectedBytes)
+    return wasValidInThisPass()
+        && hasRoomFor(expectedBytes)
+        && shared.buffers().node().hasRoomFor(expectedBytes)
         && shared.memory().allowsTurns();
   }
 
@@ -274,8 +276,6 @@ public final class Tenancy implements TenancyView {
     return gateOpenedNanos;
   }
 
-
-
   private void checkWindow() {
     if (isWindowFull == stream.hasRoom()) {
       isWindowFull = !stream.hasRoom();
@@ -311,11 +311,12 @@ public final class Tenancy implements TenancyView {
     stream.keepPace(result.getPace());
     clock.renewed(stream.applied(result.getLeaderNanos()));
     lastResult = result;
-    oldestFreshKeyMillis = Math.max(keyClock().getHorizonMillis(), keyClock().getStaleBeforeMillis());
+    oldestFreshKeyMillis =
+        Math.max(keyClock().getHorizonMillis(), keyClock().getStaleBeforeMillis());
     reach(result.getIndex());
     shares.applied(result);
     gate.release(stream.lastApplied());
- 
+
     recentKeys.forgetOld(stream.lastApplied(), nanoTime());
     claims.applied(result.getNumber());
     result.getClaimsList().forEach(this::decided);
@@ -373,14 +374,14 @@ public final class Tenancy implements TenancyView {
    */
   public void giveUp() {
     clock.runDown();
- doubtClock();
+    doubtClock();
     end();
   }
 
   /** Drops every object. Whatever was not known to be durable is left to the edges to retry. */
   public void end() {
-    
- gate.abandon();
+
+    gate.abandon();
     loads.end();
     claims.end();
     activations.removeAll().forEach(activation -> activation.close(NOT_HERE));

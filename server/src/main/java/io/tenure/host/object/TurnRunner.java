@@ -1,12 +1,6 @@
 package io.tenure.host.object;
 
-import io.tenure.wire.KeyDraft;
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.tenure.flow.Limiter;
-import io.tenure.flow.NodeBudget;
 import io.tenure.host.calls.CallingTurn;
-import io.tenure.host.calls.TransactionRows;
-import io.tenure.host.commit.OutputGate;
 import io.tenure.host.idempotency.CallRecords;
 import io.tenure.host.lease.TurnDelays;
 import io.tenure.host.reply.Replies;
@@ -17,23 +11,15 @@ import io.tenure.host.turn.OutboxAllowance;
 import io.tenure.host.turn.StagedWrites;
 import io.tenure.host.turn.Turn;
 import io.tenure.host.turn.Upkeep;
-import io.tenure.runtime.CodeGate;
 import io.tenure.runtime.Forecast;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Turns;
-import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.RandomIds;
-import io.tenure.wire.KeyRecord;
-import io.tenure.wire.ListedStep;
-import io.tenure.wire.Load;
-import io.tenure.wire.Methods;
-import io.tenure.wire.ObjectOrigin;
+import io.tenure.wire.KeyDraft;
 import io.tenure.wire.Reply;
-import io.tenure.wire.RestoreHead;
 import io.tenure.wire.Status;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -43,7 +29,7 @@ import java.util.function.Supplier;
  * lacks some state, or the answer of another object, is thrown away and repeated once that is
  * there.
  *
-  * <p>This is the way of an ordinary turn. The others branch off it, to {@link StateLoader}, {@link
+ * <p>This is the way of an ordinary turn. The others branch off it, to {@link StateLoader}, {@link
  * CallOuts}, {@link UpkeepRun}, {@link Recovery} and {@link Expiry}. Most objects are at rest, and
  * then have no runner.
  */
@@ -193,11 +179,6 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     return passNanos - endedNanos > 0 ? passNanos : endedNanos;
   }
 
-
-
-
-
-
   /** Returns false if the call has to wait for its key to be looked up. */
   private boolean start(Request request, long nowNanos) {
     Turn turn = live.newTurn();
@@ -210,10 +191,13 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       start = prepare(request, turn);
     } catch (TurnState.NotLoaded _) {
       loader().loadToPrepare(turn);
-return true;
+      return true;
     }
     if (start instanceof Start.RunCode) {
-      run(request, request.isReadOnly() || savedState != null ? savedTurnOr(turn, request) : turn, nowNanos);
+      run(
+          request,
+          request.isReadOnly() || savedState != null ? savedTurnOr(turn, request) : turn,
+          nowNanos);
     } else if (start instanceof Start.End(Outcome outcome)) {
       commit(turn, outcome);
     } else if (start instanceof Start.Answer(var reply, var record)) {
@@ -240,7 +224,10 @@ return true;
     Start start =
         mayBeRepeat(request) && !request.isInMidTurn() ? repeats().answerTo(request, turn) : null;
     start = start != null ? start : request.work.prepare(request, activation, turn);
-    if (start instanceof Start.RunCode && request.calls() == null && !request.isReadOnly() && request.mayHaveEarlierCalls()) {
+    if (start instanceof Start.RunCode
+        && request.calls() == null
+        && !request.isReadOnly()
+        && request.mayHaveEarlierCalls()) {
       request.setCalls(CallingTurn.resumed(activation, request, turn));
     }
     return start;
@@ -271,7 +258,7 @@ return true;
       waitThroughLoop(request, turn, /* isUpkeep= */ false);
       mode = Ticket.Mode.WAITING;
     }
-    turns.run(new CodeRun(this, request, turn, code, isOnUsedInstance, mode, nowNanos), tenancy::nanoTime);
+    turns.run(new CodeRun(this, request, turn, code, isOnUsedInstance, mode, nowNanos));
   }
 
   /** Gives the turn what it has from its caller, and from its earlier runs. */
@@ -294,7 +281,7 @@ return true;
     if (tenancy.shared.turns().canWait()) {
       waitThroughLoop(request, turn, /* isUpkeep= */ true);
     }
-    tenancy.shared.turns().run(run, tenancy::nanoTime);
+    tenancy.shared.turns().run(run);
   }
 
   private void waitThroughLoop(Request request, Turn turn, boolean isUpkeep) {
@@ -343,9 +330,6 @@ return true;
     tenancy.shared.turnDelays().turnEnded(delayNanos, endedNanos);
   }
 
-
-
-
   /** Wakes the code if it waits for the loop, and gives it nothing further. */
   void stopWaiting() {
     if (waitingRun != null) {
@@ -353,7 +337,6 @@ return true;
       waitingRun = null;
     }
   }
-
 
   private void ran(CodeRun run, Outcome outcome) {
     if (activation.isClosed()) {
@@ -419,8 +402,6 @@ return true;
     }
   }
 
-
-
   void saveUnfinished(Consumer<Turn> writes) {
     Turn turn = live.newTurn();
     writes.accept(turn);
@@ -456,7 +437,8 @@ return true;
     Outcome outcome = isStep ? CallOuts.withinOneCommit(turn, ran) : ran;
     if (calls != null && callOuts().checksThrow(calls, turn, outcome)) {
       return;
-    } else if (!request.isOrdinary() && SenderCheck.wouldShowIdsOfAFreeKey(request, turn, outcome)) {
+    } else if (!request.isOrdinary()
+        && SenderCheck.wouldShowIdsOfAFreeKey(request, turn, outcome)) {
       live.discardInstance();
       request.abandonAttempt();
       request.setDecoyKey(RandomIds.newKey());
@@ -471,8 +453,6 @@ return true;
       commit(turn, outcome);
     }
   }
-
-
 
   /** To all others it looks as if the turn's code were still running. */
   private void commitInSlices(Turn turn, Outcome outcome, StagedWrites staged) {
@@ -497,8 +477,6 @@ return true;
     activation.advance();
   }
 
-
-
   /** Refusals and failures are recorded too, or a delayed copy of the call might yet succeed. */
   void commit(Turn ran, Outcome outcome) {
     Request request = waiting.first();
@@ -512,11 +490,11 @@ return true;
     }
     request.work.record(request, activation, turn, outcome, reply);
     if (request.calls() != null) {
- CallOuts.record(request.calls(), turn, outcome, reply);
-}
-if (outcome instanceof Outcome.Harmed harm && !(request.work instanceof Work.QueryDatabase)) {
+      CallOuts.record(request.calls(), turn, outcome, reply);
+    }
+    if (outcome instanceof Outcome.Harmed harm && !(request.work instanceof Work.QueryDatabase)) {
       activation.strike(harm, turn);
-}
+    }
     if (!hasReturned) {
       live.discardInstance();
     }
@@ -539,7 +517,6 @@ if (outcome instanceof Outcome.Harmed harm && !(request.work instanceof Work.Que
         outcome);
   }
 
-
   /**
    * Commits the first call's turn, and answers it. The outcome is null unless it ends a root's
    * transaction.
@@ -552,7 +529,7 @@ if (outcome instanceof Outcome.Harmed harm && !(request.work instanceof Work.Que
       request.calls().committed(outcome);
     }
     request.abandonAttempt();
- trimCache();
+    trimCache();
     boolean isHostCold = tenancy.shared.turns().isCold();
     var _ = waiting.served(turnNanos, codeNanos, isHostCold, latestNanos());
     turnNanos = 0;
@@ -572,11 +549,9 @@ if (outcome instanceof Outcome.Harmed harm && !(request.work instanceof Work.Que
       committer.send(response);
     }
     if (waiting.hasBacklog()) {
- waiting.takeExcess().forEach(activation::shed);
-}
+      waiting.takeExcess().forEach(activation::shed);
+    }
   }
-
-
 
   void paceAsked(Subscriptions.Id edge, int eventsPerSecond) {
     eventRate =
@@ -593,19 +568,19 @@ if (outcome instanceof Outcome.Harmed harm && !(request.work instanceof Work.Que
 
   private void lookUpKeyIfNeeded(Request request) {
     if (mayBeRepeat(request)) {
- repeats().lookUpIfNeeded(request, request.equals(waiting.first()));
-}
+      repeats().lookUpIfNeeded(request, request.equals(waiting.first()));
+    }
   }
 
   CallOuts callOuts() {
- return new CallOuts(this);
-}
+    return new CallOuts(this);
+  }
 
-StateLoader loader() {
- return new StateLoader(this);
-}
+  StateLoader loader() {
+    return new StateLoader(this);
+  }
 
-WoundWait woundWait() {
+  WoundWait woundWait() {
     return new WoundWait(activation, this, waiting);
   }
 

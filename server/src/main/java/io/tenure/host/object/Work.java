@@ -185,7 +185,8 @@ public sealed interface Work {
       Reply.Builder mistake = request.mistake();
       if (mistake == null && request.isForOwnMethod()) {
         return runUnlessQuarantined(request, activation);
-      } else if (mistake == null && request.senderCheck == null
+      } else if (mistake == null
+          && request.senderCheck == null
           && WebAccess.needsExistingObject(request)
           && !activation.live().exists(turn)) {
         return Start.answer(WebAccess.noSuchObject());

@@ -107,7 +107,6 @@ public final class Subscriptions {
     return state == null ? Long.MAX_VALUE : ++state.lastMessage;
   }
 
-
   /**
    * The edge will resend this call, so no later one may run first. Unlike {@link #end}, this starts
    * no turn of the object, whose tenancy may be in the middle of ending.
@@ -131,7 +130,7 @@ public final class Subscriptions {
     State state = all.remove(id);
     if (state != null) {
       state.hasEnded = true;
- state.activation.unsubscribed(id);
+      state.activation.unsubscribed(id);
       quotas.charge(id.edge().node(), -OVERHEAD_BYTES);
       long keptBytes = state.presenceBytes;
       if (keptBytes > 0) {

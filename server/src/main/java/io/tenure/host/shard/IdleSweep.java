@@ -69,8 +69,9 @@ final class IdleSweep {
     if (!activation.isInUse()) {
       activation.retire();
     } else if (activation.hasRunLately(nowNanos)) {
- return false;
- } else { activation.hibernate();
+      return false;
+    } else {
+      activation.hibernate();
       activation.markUsed();
     }
     return true;

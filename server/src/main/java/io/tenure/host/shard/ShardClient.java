@@ -173,8 +173,7 @@ public final class ShardClient implements DeploymentFence.ShardView {
   }
 
   public void offer(Request request) {
-    Activation activation =
-        tenancy == null ? null : request.activationIn(tenancy);
+    Activation activation = tenancy == null ? null : request.activationIn(tenancy);
     // The host has asked this already, but the call may have waited for a tenancy or a lookup
     // since.
     Optional<Status> refusal =

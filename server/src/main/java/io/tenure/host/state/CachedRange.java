@@ -20,9 +20,9 @@ import java.util.Arrays;
  * <p>Rows are only ever appended. When the array is full, the live rows move to a new one. So a
  * value that has been read never changes, and a copy of the range can share the array.
  *
- * <p>The exception is a small value that is not an entry, such as a counter or a log's extent. It is
- * copied when it is read, and overwritten where it lies unless the array is shared. Otherwise each
- * such write would leave a new array for the collector to keep.
+ * <p>The exception is a small value that is not an entry, such as a counter or a log's extent. It
+ * is copied when it is read, and overwritten where it lies unless the array is shared. Otherwise
+ * each such write would leave a new array for the collector to keep.
  *
  * <p>A large value has a range to itself, and is not copied, since its commit holds it too.
  */
@@ -133,7 +133,8 @@ public final class CachedRange {
   void addTo(Rows found, int index) {
     int start = startOf(index);
     int keyEnd = keyEnd(start);
-    if (largeValue == null && !mayBeOverwritten(start)) { found.add(rows, start + KEY_START, keyEnd, keyEnd + valueLength(start));
+    if (largeValue == null && !mayBeOverwritten(start)) {
+      found.add(rows, start + KEY_START, keyEnd, keyEnd + valueLength(start));
     } else {
       found.add(UnsafeByteOperations.unsafeWrap(keyOf(index)), valueAt(start));
     }

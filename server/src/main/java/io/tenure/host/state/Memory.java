@@ -1,10 +1,10 @@
 package io.tenure.host.state;
 
-import java.util.function.BooleanSupplier;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.tenure.cluster.Context;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /**
  * Keeps what a host's activations hold within its budget, at the cost of those that were called
@@ -17,9 +17,9 @@ public final class Memory {
   private static final double MOST_FOR_LEASES = 0.75;
 
   /** Does what {@link #makeRoom} does. */
- public final BooleanSupplier roomMaker = this::makeRoom;
+  public final BooleanSupplier roomMaker = this::makeRoom;
 
- private final Context context;
+  private final Context context;
   private final MemoryBudget budget;
   private final Counter evictions;
   private final Counter refusals;

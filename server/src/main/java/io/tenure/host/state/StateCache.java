@@ -49,7 +49,9 @@ public final class StateCache {
   /** The others by their starts, or null. */
   private TreeMap<byte[], CachedRange> later;
 
-  /** What {@link #count} has found so far, in ranges that have not been written since. Mostly null. */
+  /**
+   * What {@link #count} has found so far, in ranges that have not been written since. Mostly null.
+   */
   private List<RowCount> counts;
 
   private int bytes;
@@ -67,7 +69,9 @@ public final class StateCache {
     return bytes;
   }
 
-  /** Reads what lies so many links towards its first rows, to bring it into the processor's cache. */
+  /**
+   * Reads what lies so many links towards its first rows, to bring it into the processor's cache.
+   */
   public int touch(int depth) {
     if (depth == 0 || first == null) {
       return bytes;
@@ -218,7 +222,8 @@ public final class StateCache {
 
   /** A null value deletes the key. Nobody may change the key afterwards. */
   public void write(byte[] key, ByteString value, long batch) {
-    if (counts != null) { ByteString counted = ByteString.copyFrom(key);
+    if (counts != null) {
+      ByteString counted = ByteString.copyFrom(key);
       forgetCounts(counted, counted);
     }
     CachedRange stretch = stretchAt(key);

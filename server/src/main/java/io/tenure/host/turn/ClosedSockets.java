@@ -13,7 +13,6 @@ import io.tenure.wire.StateKeys;
 import io.tenure.wire.Subscribe;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 

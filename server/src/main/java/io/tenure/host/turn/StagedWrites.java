@@ -1,12 +1,8 @@
 package io.tenure.host.turn;
 
-import io.tenure.host.turn.TurnWrites.Write;
 import io.tenure.host.state.StateCache;
+import io.tenure.host.turn.TurnWrites.Write;
 import io.tenure.wire.Commit;
-import io.tenure.wire.Entry;
-import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.List;
 
 /**
  * Prepares the commit of a turn with very many writes, a slice at a time. Done in one task, that

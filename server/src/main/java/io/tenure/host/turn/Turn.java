@@ -1,18 +1,14 @@
 package io.tenure.host.turn;
 
-import java.util.Collections;
-import java.util.Objects;
-import io.tenure.host.turn.TurnWrites.Write;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
 import io.tenure.flow.NodeBudget;
 import io.tenure.host.state.CachedRange;
-import io.tenure.host.state.RowCount;
 import io.tenure.host.state.StateCache;
+import io.tenure.host.turn.TurnWrites.Write;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
-import io.tenure.runtime.Rows;
 import io.tenure.runtime.SocketOutput;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Turns;
@@ -29,14 +25,12 @@ import io.tenure.wire.RareParts;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.Strikes;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -77,12 +71,11 @@ public final class Turn implements TurnState {
       new Outcome.Failed("the call reads more state than one turn may hold in memory");
 
   static final int ENTRY_OVERHEAD_BYTES = 32;
-public static final KeyRange DELETABLE_KEYS =
+  public static final KeyRange DELETABLE_KEYS =
       KeyRange.newBuilder().setTo(StateKeys.LASTING).build();
 
   private final long lastEventBefore;
 
-  
   /** The object's own, or once the turn has cleared something, a copy without that. */
   private StateCache cache;
 
@@ -195,7 +188,6 @@ public static final KeyRange DELETABLE_KEYS =
     return new NotLoaded();
   }
 
-
   @Override
   public Error demandUpkeep(Consumer<TurnState> work) {
     if (rare.upkeep != null && rare.upkeep.failure() != null) {
@@ -216,7 +208,10 @@ public static final KeyRange DELETABLE_KEYS =
 
   /** Whether the run was cut short for something that it lacked, and will be repeated. */
   public boolean isToBeRepeated() {
-    return rare.lackedRoom || rare.missing != null || wantedCall() != null || demandedUpkeep() != null;
+    return rare.lackedRoom
+        || rare.missing != null
+        || wantedCall() != null
+        || demandedUpkeep() != null;
   }
 
   @Override
@@ -240,7 +235,6 @@ public static final KeyRange DELETABLE_KEYS =
       change.accept(cache);
     }
   }
-
 
   public void failWith(Outcome outcome) {
     rare().failure = outcome;
@@ -305,7 +299,7 @@ public static final KeyRange DELETABLE_KEYS =
     }
   }
 
-/** The entry is null unless the write comes as one. */
+  /** The entry is null unless the write comes as one. */
   private void write(ByteString key, ByteString value, Entry entry) {
     writes = writes != null ? writes : new TurnWrites();
     int countBefore = writes.size();
@@ -327,7 +321,6 @@ public static final KeyRange DELETABLE_KEYS =
       writes.remove(keys.getFrom().toByteArray(), keys.getTo().toByteArray());
     }
   }
-
 
   private void grow(int bytes) {
     outputBytes += bytes;
@@ -409,7 +402,8 @@ public static final KeyRange DELETABLE_KEYS =
   public void post(Outgoing item) {
     OutboxHead head = new OutboxRows(this).head();
     rare().postedBytes += item.json().size();
-    if (!rare.outboxAllowance.admits(head, rare.isOutboxAtStandstill, rare.posted.size() + 1, rare.postedBytes)) {
+    if (!rare.outboxAllowance.admits(
+        head, rare.isOutboxAtStandstill, rare.posted.size() + 1, rare.postedBytes)) {
       throw new OutboxFull();
     }
     rare().posted = rare.posted.isEmpty() ? new ArrayList<>() : rare.posted;
@@ -424,13 +418,16 @@ public static final KeyRange DELETABLE_KEYS =
 
   @Override
   public String randomId() {
-    return ids == null ? TurnState.super.randomId() : ids.idAt(rare().randomIds++, context.layout());
+    return ids == null
+        ? TurnState.super.randomId()
+        : ids.idAt(rare().randomIds++, context.layout());
   }
 
   @Override
   public boolean cancelEffect(String key, IntConsumer admitWrite) {
 
-    rare().cancellations = rare.cancellations != null ? rare.cancellations : new Cancellations(this);
+    rare().cancellations =
+        rare.cancellations != null ? rare.cancellations : new Cancellations(this);
     return rare.cancellations.cancel(key, rare.posted, admitWrite);
   }
 
@@ -566,9 +563,11 @@ public static final KeyRange DELETABLE_KEYS =
   @Override
   public long emit(ByteString json) {
     events = events.isEmpty() ? new ArrayList<>(1) : events;
- events.add(json);
+    events.add(json);
     grow(json.size());
-    if (rare.followsDeletion) { rare().emitsAfterDeletion = true; }
+    if (rare.followsDeletion) {
+      rare().emitsAfterDeletion = true;
+    }
     return lastEvent();
   }
 

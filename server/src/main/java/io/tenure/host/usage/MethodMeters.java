@@ -1,6 +1,5 @@
 package io.tenure.host.usage;
 
-import java.util.function.LongSupplier;
 import static io.tenure.telemetry.MetricCatalog.BY_METHOD;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
  * The metrics of one method of one type. They are kept at the host, and not at the edge, because
@@ -39,9 +39,11 @@ public final class MethodMeters {
   public static final class Index {
     private final MeterRegistry registry;
     private final LongSupplier clock;
- private final Map<String, Map<String, MethodMeters>> byType = new HashMap<>();
+    private final Map<String, Map<String, MethodMeters>> byType = new HashMap<>();
 
-    public Index(MeterRegistry registry, LongSupplier clock) { this.registry = registry; this.clock = clock;
+    public Index(MeterRegistry registry, LongSupplier clock) {
+      this.registry = registry;
+      this.clock = clock;
     }
 
     /** Passes the times that have been gathered on to the registry. */
@@ -62,7 +64,7 @@ public final class MethodMeters {
 
   private final MeterRegistry registry;
   private final Tags tags;
- private final String kind;
+  private final String kind;
   private final Timer waits;
   private final Counter turnSeconds;
   private final Map<Status, Counter> outcomes = new EnumMap<>(Status.class);
@@ -75,10 +77,14 @@ public final class MethodMeters {
   private final long[] gatheredWaitNanos = new long[MOST_GATHERED_WAITS];
 
   private int gatheredWaits;
- private int gatheredSuccesses;
+  private int gatheredSuccesses;
   private long gatheredTurnNanos;
 
-  private MethodMeters(MeterRegistry registry, LongSupplier clock, String type, String method) { this.clock = clock; this.kind = type + "." + method; this.registry = registry; this.tags = Tags.of("type", type, "method", method);
+  private MethodMeters(MeterRegistry registry, LongSupplier clock, String type, String method) {
+    this.clock = clock;
+    this.kind = type + "." + method;
+    this.registry = registry;
+    this.tags = Tags.of("type", type, "method", method);
     this.waits =
         Timer.builder(BY_METHOD + "wait")
             .tags(tags)
@@ -90,9 +96,11 @@ public final class MethodMeters {
   }
 
   /** The "type.method". */
- public String kind() { return kind; }
+  public String kind() {
+    return kind;
+  }
 
- /** The clock by which waits are measured. */
+  /** The clock by which waits are measured. */
   public long nanoTime() {
     return clock.getAsLong();
   }
@@ -109,14 +117,17 @@ public final class MethodMeters {
     } else {
       counterOf(status).increment();
     }
-    gatheredWaitNanos[gatheredWaits++] = waitNanos; if (gatheredWaits == MOST_GATHERED_WAITS) { flush(); }
+    gatheredWaitNanos[gatheredWaits++] = waitNanos;
+    if (gatheredWaits == MOST_GATHERED_WAITS) {
+      flush();
+    }
   }
 
   private void flush() {
- if (gatheredSuccesses > 0) {
- counterOf(Status.OK).increment(gatheredSuccesses);
- gatheredSuccesses = 0;
-}
+    if (gatheredSuccesses > 0) {
+      counterOf(Status.OK).increment(gatheredSuccesses);
+      gatheredSuccesses = 0;
+    }
     while (gatheredWaits > 0) {
       waits.record(gatheredWaitNanos[--gatheredWaits], NANOSECONDS);
     }

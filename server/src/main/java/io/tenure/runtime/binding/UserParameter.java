@@ -1,6 +1,5 @@
 package io.tenure.runtime.binding;
 
-import io.tenure.runtime.values.JsonTexts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.api.Json;
@@ -17,6 +16,7 @@ import io.tenure.runtime.Arguments.Reading;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.ParameterForm;
 import io.tenure.runtime.Violation;
+import io.tenure.runtime.values.JsonTexts;
 import io.tenure.runtime.values.SentDefaults;
 import io.tenure.runtime.values.TypeShapes;
 import java.math.BigInteger;
@@ -37,7 +37,6 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.exc.InputCoercionException;
 import tools.jackson.core.exc.StreamReadException;
@@ -242,7 +241,8 @@ final class UserParameter {
       } else if (boxedClass == Long.class && in.hasToken(JsonToken.VALUE_NUMBER_INT)) {
         return in.getLongValue();
       } else if (boxedClass == Integer.class && in.hasToken(JsonToken.VALUE_NUMBER_INT)) {
-        return in.getIntValue(); }
+        return in.getIntValue();
+      }
       String compact =
           boxedClass == Json.class && in.currentToken().isStructStart()
               ? in.takeCompactContainer()

@@ -1,14 +1,14 @@
 package io.tenure.host.idempotency;
 
-import io.tenure.wire.CallerKeys;
-import com.google.protobuf.ByteString;
-import java.util.Locale;
-import io.tenure.wire.CommitKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.tenure.wire.CallerKeys;
+import io.tenure.wire.CommitKey;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Lease;
 import java.time.Duration;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 
 class RecentKeysTest {

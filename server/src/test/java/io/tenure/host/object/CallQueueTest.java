@@ -229,11 +229,7 @@ class CallQueueTest {
     Call built = call.setMethod("add").build();
     Deadline deadline = new Deadline.SenderClock().deadlineOf(built, 0, 0);
     return new Request(
-        Address.edgeLane("edge", 0),
-        built,
-        Work.Invoke.METHOD,
-        (_, _, _) -> {},
-        deadline);
+        Address.edgeLane("edge", 0), built, Work.Invoke.METHOD, (_, _, _) -> {}, deadline);
   }
 
   private void arrive(int calls) {

@@ -81,7 +81,9 @@ class StateCacheTest {
     StateCache copy = cache.copy();
     cache.write(key, ByteString.copyFromUtf8("six"), 3);
 
-    assertThat(List.of(read, rows.value(0), copy.stretchAt(key).get(key), cache.stretchAt(key).get(key)))
+    assertThat(
+            List.of(
+                read, rows.value(0), copy.stretchAt(key).get(key), cache.stretchAt(key).get(key)))
         .map(ByteString::toStringUtf8)
         .containsExactly("one", "one", "two", "six");
   }

@@ -13,7 +13,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.core.JacksonException;
 
-/** An argument of type {@link Json} may be taken as it stands, but only if a copy would equal it. */
+/**
+ * An argument of type {@link Json} may be taken as it stands, but only if a copy would equal it.
+ */
 class CompactJsonTest {
   private static final List<String> SCALARS =
       List.of("0", "-0", "1.50", "1E+400", "-12e-3", "true", "false", "null", "01", "nul", "");
@@ -39,7 +41,8 @@ class CompactJsonTest {
         actual = in.takeCompactContainer();
         taken += actual == null ? 0 : 1;
         left += actual == null ? 1 : 0;
-        actual = actual != null ? actual : JsonMapping.ARGUMENTS.readValue(in, Json.class).toString();
+        actual =
+            actual != null ? actual : JsonMapping.ARGUMENTS.readValue(in, Json.class).toString();
         assertThat(in.nextToken()).isNull();
       } catch (JacksonException _) {
         actual = null;

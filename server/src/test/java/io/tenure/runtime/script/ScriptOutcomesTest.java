@@ -120,7 +120,7 @@ class ScriptOutcomesTest {
     var node = new NodeBudget(256 << 20);
     node.count(() -> bytes);
     var none = new Arguments(ByteString.copyFromUtf8("{}"), /* fromQuery= */ false);
-turn.runWithin(node.new Claim());
+    turn.runWithin(node.new Claim());
     Outcome outcome = patient.newInstance("patient/x").run(method, none, turn);
     return turn.lackedRoom() ? "no room" : ((Outcome.Returned) outcome).json().toStringUtf8();
   }
