@@ -109,11 +109,6 @@ public final class StampedMachine implements Machine {
   }
 
   @Override
-  public void expect(List<Message> coming) {
-    machine.expect(coming);
-  }
-
-  @Override
   public void linkLost(String node) {
     machine.linkLost(node);
   }

@@ -8,17 +8,11 @@ public interface Receiver {
   void receive(Address from, Message message);
 
   /**
-   * These messages are about to be received. A receiver may use that to warm the processor's cache,
-   * and for nothing else, since it is not always told.
-   */
-  default void expect(List<Message> coming) {}
-
-  /**
    * The same as receiving each in turn, which a receiver may do stage by stage. It may keep the
    * list, which nobody changes.
    */
   default void receiveAll(Address from, List<Message> messages) {
-    expect(messages);
+
     for (int i = 0; i < messages.size(); i++) {
       receive(from, messages.get(i));
     }
