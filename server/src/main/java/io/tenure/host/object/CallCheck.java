@@ -12,6 +12,7 @@ import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Lengths;
 import io.tenure.wire.Methods;
+import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.RegistryCalls;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
@@ -28,13 +29,10 @@ public final class CallCheck {
     CallBody body = call.body();
     if (!Lengths.fits(body.text(), 0, body.methodAt())
         || !Lengths.fits(body.text(), body.keyAt(), body.text().length)
-        || !Lengths.fits(call.getOrigin().getObject())
-        || !Lengths.fits(call.getOrigin().getTransaction().getId().getRoot())) {
+        || (call.hasOrigin() && !fits(call.getOrigin()))) {
       return Replies.error(Status.BAD_REQUEST, "a name or a key is too long");
     }
-    if ((!call.getIsRivalTheMarker() && !fitsKey(call.getRivalKey(), call))
-        || !fitsKey(call.getMarkerKey(), call)
-        || !fitsKey(call.getTwinKey(), call)) {
+    if (!call.isPlain() && !doKeysFit(call)) {
       return Replies.error(Status.BAD_REQUEST, "the forms of the key do not belong together");
     }
     if (call.getShard() != 0 && !layout.isShard(call.getShard())) {
@@ -46,6 +44,17 @@ public final class CallCheck {
       return Reply.newBuilder().setStatus(Status.NOT_HERE);
     }
     return null;
+  }
+
+  private static boolean fits(ObjectOrigin origin) {
+    return Lengths.fits(origin.getObject())
+        && Lengths.fits(origin.getTransaction().getId().getRoot());
+  }
+
+  private static boolean doKeysFit(Call call) {
+    return (call.getIsRivalTheMarker() || fitsKey(call.getRivalKey(), call))
+        && fitsKey(call.getMarkerKey(), call)
+        && fitsKey(call.getTwinKey(), call);
   }
 
   /**
