@@ -3,7 +3,6 @@ package io.tenure.host.idempotency;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallerKeys;
 import io.tenure.wire.FoundKey;
-import io.tenure.wire.KeyRecord;
 import io.tenure.wire.KeySpellings;
 import io.tenure.wire.Keys;
 import java.util.function.BiConsumer;
@@ -34,7 +33,7 @@ public final class UsualSpelling {
 
   /** Returns null unless the key is a client's, and is written in an unusual way. */
   public static UsualSpelling of(Call call) {
-    if (call.getEdgeKey() || call.hasOrigin()) {
+    if (call.getEdgeKey() || call.hasOrigin() || !call.body().hasKey()) {
       return null;
     }
     String sent = KeySpellings.sentIn(call);
@@ -50,11 +49,6 @@ public final class UsualSpelling {
   /** A call whose keys are the same however the request's client has spelled its own. */
   public static Call keysOf(KeyedRequest request) {
     return request.usualSpelling == null ? request.call : request.usualSpelling.keys;
-  }
-
-  /** The time that is carried by the key of a record which was made for this request. */
-  public static long timeOf(KeyedRequest request, KeyRecord record) {
-    return request.usualSpelling == null ? request.keyMillis() : Keys.timeOf(record.getKey());
   }
 
   /** Asks storage afresh. {@code find} takes a key, and what to do with the answer. */

@@ -11,6 +11,7 @@ import io.tenure.host.state.IntrusiveList;
 import io.tenure.host.state.Loads;
 import io.tenure.host.turn.Messaging;
 import io.tenure.host.turn.TenancyView;
+import io.tenure.loop.Loop;
 import io.tenure.wire.Answer;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Claim;
@@ -58,7 +59,15 @@ public final class Tenancy implements TenancyView {
   private final TenancyClock clock;
   private final OutputGate gate;
   private final StalledObjects stalled = new StalledObjects();
+  private final Loop loop;
   private volatile boolean isWindowFull;
+
+  /** Whether the clock has been found valid in the pass that began at that time. */
+  private boolean wasValid;
+
+  private long validInPassNanos;
+  private long gateOpenedNanos;
+  private long oldestFreshKeyMillis;
 
   /** The highest index of the log that any of its activations is based on. */
   private long reachedIndex;
@@ -74,6 +83,7 @@ public final class Tenancy implements TenancyView {
       boolean followsLostOne,
       BooleanSupplier declinesClaims) {
     this.shared = shared;
+    this.loop = shared.context().loop();
     this.shard = shard;
     this.id = id;
     this.roundedTerm = roundedTerm;
@@ -98,7 +108,7 @@ public final class Tenancy implements TenancyView {
             stream,
             followsLostOne,
             claims::sharesGivenUp);
-    this.gate = new OutputGate(stream, this::isValid, shared.buffers().output().newLimiter());
+    this.gate = new OutputGate(this::mayOpenGate, shared.buffers().output().newLimiter());
     this.loads = new Loads(this::ask, shared.memory(), shared.buffers(), shared.loads());
   }
 
@@ -132,7 +142,12 @@ public final class Tenancy implements TenancyView {
   }
 
   public long nanoTime() {
-    return shared.context().nanoTime();
+    return loop.nanoTime();
+  }
+
+  /** See {@link Loop#passNanos}. */
+  long passNanos() {
+    return loop.passNanos();
   }
 
   @Override
@@ -152,6 +167,11 @@ public final class Tenancy implements TenancyView {
 
   public boolean isUnused() {
     return activations.size() == 0 && gate.isEmpty();
+  }
+
+  /** No key with this time or a later one has expired. */
+  long oldestFreshKeyMillis() {
+    return oldestFreshKeyMillis;
   }
 
   public KeyClock keyClock() {
@@ -212,17 +232,48 @@ public final class Tenancy implements TenancyView {
 
   private boolean mayRun(int expectedBytes) {
     checkWindow();
-    return mayStart(expectedBytes)
+    return wasValidInThisPass()
+        && hasRoomFor(expectedBytes)
         && shared.buffers().node().hasRoomFor(expectedBytes)
         && shared.memory().allowsTurns();
   }
 
+  /** This only keeps turns from being scheduled in vain. Code and output have their own checks. */
+  private boolean wasValidInThisPass() {
+    long passNanos = loop.passNanos();
+    if (!wasValid || validInPassNanos != passNanos) {
+      wasValid = isValid();
+      validInPassNanos = passNanos;
+    }
+    return wasValid;
+  }
+
+  /** A turn has been called off, perhaps because the clock ran out within this pass. */
+  void doubtClock() {
+    wasValid = false;
+  }
+
   /**
-   * The last check before a turn's code runs, on whichever thread. Since the turn was scheduled,
-   * the process may have been frozen, or a thousand other turns may have taken the room.
+   * The last check before a turn's code runs, on whichever thread, which has just read the clock.
+   * Since the turn was scheduled, the process may have been frozen, or a thousand other turns may
+   * have taken the room.
    */
-  public boolean mayStart(int expectedBytes) {
-    return isValid() && !isWindowFull && gate.hasRoomFor(expectedBytes);
+  public boolean mayStart(int expectedBytes, long nowNanos) {
+    return clock.isValidAt(nowNanos) && hasRoomFor(expectedBytes);
+  }
+
+  private boolean hasRoomFor(int expectedBytes) {
+    return !isWindowFull && gate.hasRoomFor(expectedBytes);
+  }
+
+  private boolean mayOpenGate() {
+    gateOpenedNanos = nanoTime();
+    return clock.isValidAt(gateOpenedNanos);
+  }
+
+  /** The time for an output that is being sent. */
+  long gateOpenedNanos() {
+    return gateOpenedNanos;
   }
 
   private void checkWindow() {
@@ -260,9 +311,12 @@ public final class Tenancy implements TenancyView {
     stream.keepPace(result.getPace());
     clock.renewed(stream.applied(result.getLeaderNanos()));
     lastResult = result;
+    oldestFreshKeyMillis =
+        Math.max(keyClock().getHorizonMillis(), keyClock().getStaleBeforeMillis());
     reach(result.getIndex());
     shares.applied(result);
-    gate.release();
+    gate.release(stream.lastApplied());
+
     recentKeys.forgetOld(stream.lastApplied(), nanoTime());
     claims.applied(result.getNumber());
     result.getClaimsList().forEach(this::decided);
@@ -320,11 +374,13 @@ public final class Tenancy implements TenancyView {
    */
   public void giveUp() {
     clock.runDown();
+    doubtClock();
     end();
   }
 
   /** Drops every object. Whatever was not known to be durable is left to the edges to retry. */
   public void end() {
+
     gate.abandon();
     loads.end();
     claims.end();
