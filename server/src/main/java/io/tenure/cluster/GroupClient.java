@@ -5,7 +5,6 @@ import io.tenure.wire.Answer;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Question;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -217,13 +216,11 @@ public final class GroupClient {
   }
 
   private Optional<String> nearestReplica(int group) {
-    Layout layout = context.layout();
-    // Learners win a tie, since one stands beside a member only if that is silent or still empty.
-    List<String> replicas = new ArrayList<>(layout.group(group).getLearnersList());
-    replicas.addAll(layout.group(group).getMembersList());
-    return layout.nearestFirst(context.self().getRegion(), replicas).stream()
-        .filter(replica -> !silentSinceNanos.containsKey(replica))
-        .findFirst()
-        .or(() -> leaders.guess(group));
+    for (String replica : context.layout().replicasNearest(context.self().getRegion(), group)) {
+      if (!silentSinceNanos.containsKey(replica)) {
+        return Optional.of(replica);
+      }
+    }
+    return leaders.guess(group);
   }
 }

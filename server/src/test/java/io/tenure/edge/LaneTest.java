@@ -10,9 +10,9 @@ import io.tenure.cluster.Crew;
 import io.tenure.cluster.Layout;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.rooms.RoomMember;
+import io.tenure.edge.routing.ClientCall;
 import io.tenure.edge.routing.Hint;
 import io.tenure.edge.routing.Hints;
-import io.tenure.edge.routing.RoutedCall;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
@@ -27,6 +27,7 @@ import io.tenure.wire.Roster;
 import io.tenure.wire.Status;
 import io.tenure.wire.Unsubscribe;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -52,7 +53,7 @@ class LaneTest {
 
   @Test
   void whenASubscriptionsEndOvertakesItsStart_theRoomSubscribesAgain() {
-    hints.learn(OBJECT, new Hint(SHARD, "one", 1, 1));
+    hints.learn(hints.keyOf(OBJECT), new Hint(SHARD, "one", 1, 1));
     lane.join(OBJECT, "", OptionalLong.empty(), new Silent());
     loop.runFor(1);
     long first = calls().getFirst().getId();
@@ -78,10 +79,10 @@ class LaneTest {
   @Test
   void afterALongIdleSpell_aCallThatAHostMakesIsWatchedAsCloselyAsAClients() {
     loop.runFor(60_100);
-    hints.learn(OBJECT, new Hint(SHARD, "one", 1, 1));
+    hints.learn(hints.keyOf(OBJECT), new Hint(SHARD, "one", 1, 1));
     var add = new Invocation(OBJECT, "add", ByteString.EMPTY, false, "", "", false);
 
-    new RoutedCall(lane.router(), add, null, (_, _, _) -> {}).start();
+    new ClientCall(lane.router(), add, (_, _) -> {}, 0).start();
     loop.runFor(600);
 
     assertThat(sent).anyMatch(it -> it.getValue() instanceof Ping);
@@ -116,6 +117,74 @@ class LaneTest {
     assertThat(results).singleElement().matches(Result::mayHaveApplied);
   }
 
+  /** It may only have closed its half of the connection. */
+  @Test
+  void withoutOverload_aClientThatSeemsGoneIsServedThroughAFailover() {
+    hints.learn(hints.keyOf(OBJECT), new Hint(SHARD, "one", 1, 1));
+    postFor(/* isGone= */ true);
+    lane.linkLost("one");
+    loop.runFor(1500);
+    List.of("two", "three")
+        .forEach(it -> lane.receive(Address.host(it), Ping.getDefaultInstance()));
+    hearRoster(Roster.newBuilder().setLastTenancy(1));
+
+    Reply served = Reply.newBuilder().setId(calls().getLast().getId()).setStatus(Status.OK).build();
+    List.of("two", "three").forEach(heir -> lane.receive(Address.host(heir), served));
+
+    assertThat(results).map(Result::code).containsExactly(Code.OK);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 3", "true, 2"})
+  void aPlaceBecomesFree_aWaitingCallTakesItUnlessItsClientHasGone(boolean isGone, int attempts) {
+    overloadTheObjectAndFillItsLimit();
+    postFor(isGone);
+
+    reply(
+        calls().getLast().getId(), Reply.newBuilder().setStatus(Status.OK).setObjectPressure(100));
+
+    assertThat(calls()).hasSize(attempts);
+    assertThat(results.contains(Result.SHED)).isEqualTo(isGone);
+  }
+
+  @Test
+  void anotherHostAnswersAnAttempt_theCallGoesOnWaiting() {
+    write();
+    Reply forged = Reply.newBuilder().setId(calls().getLast().getId()).setStatus(Status.OK).build();
+
+    lane.receive(Address.host("two"), forged);
+
+    assertThat(results).isEmpty();
+  }
+
+  @Test
+  void moreKindsOfReadAreOutThanTheLaneRemembers_eachReaderGetsItsOwnObjectsAnswer() {
+    Map<String, String> wrong = new HashMap<>();
+    for (int i = 0; i < 9000; i++) {
+      String object = "chat/" + i / 3;
+      hints.learn(hints.keyOf(object), new Hint(SHARD, "one", 1, 1));
+      var read = new Invocation(object, "read", ByteString.EMPTY, true, "", "", false);
+      wrong.put("reader " + i, "no answer");
+      String reader = "reader " + i;
+      lane.call(
+          new Client(),
+          read,
+          result ->
+              wrong.compute(
+                  reader,
+                  (_, _) -> result.value().toStringUtf8().equals(object) ? null : "another's"));
+    }
+    loop.runFor(10);
+
+    assertThat(calls()).hasSize(6000);
+    for (Call call : calls()) {
+      Reply.Builder reply = Reply.newBuilder().setId(call.getId()).setStatus(Status.OK);
+      lane.receive(
+          Address.host("one"), reply.setValue(ByteString.copyFromUtf8(call.getObject())).build());
+    }
+    assertThat(wrong).isEmpty();
+  }
+
   @Test
   void aStoreSaysThatItsDiskTakesNoWrites_callsThatTimeOutMeanwhileAreTold() {
     write();
@@ -134,7 +203,7 @@ class LaneTest {
 
   @Test
   void whenACrowdReads_theFirstGoesAtOnceAndTheRestShareTheNextCall() {
-    hints.learn(OBJECT, new Hint(SHARD, "one", 1, 1));
+    hints.learn(hints.keyOf(OBJECT), new Hint(SHARD, "one", 1, 1));
     var read = new Invocation(OBJECT, "history", ByteString.EMPTY, true, "", "", false);
     for (int i = 0; i < 10; i++) {
       lane.call(new Client(), read, results::add);
@@ -205,7 +274,7 @@ class LaneTest {
   @Test
   void thousandsOfRoomsResumeAtOnce_onlySoManyFetchesAreOut() {
     for (int room = 0; room < 3000; room++) {
-      hints.learn("chat/" + room, new Hint(SHARD, "one", 1, 1));
+      hints.learn(hints.keyOf("chat/" + room), new Hint(SHARD, "one", 1, 1));
       lane.join("chat/" + room, "", OptionalLong.of(0), new Silent());
       loop.runFor(0);
       Reply.Builder joined =
@@ -318,9 +387,26 @@ class LaneTest {
   }
 
   private void post(String object, Hint hint) {
-    hints.learn(object, hint);
+    hints.learn(hints.keyOf(object), hint);
     var post = new Invocation(object, "post", ByteString.EMPTY, false, "", "", false);
     lane.call(new Client(), post, results::add);
+  }
+
+  private void postFor(boolean isGone) {
+    var client =
+        new Answerable() {
+          @Override
+          public void answer(long tag, Result result) {
+            results.add(result);
+          }
+
+          @Override
+          public boolean isGone() {
+            return isGone;
+          }
+        };
+    var post = new Invocation(OBJECT, "post", ByteString.EMPTY, false, "", "", false);
+    lane.call(new Client(), post, client, 0);
   }
 
   private void overloadTheObjectAndFillItsLimit() {

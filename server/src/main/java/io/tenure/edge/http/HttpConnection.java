@@ -3,6 +3,7 @@ package io.tenure.edge.http;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -15,6 +16,7 @@ import io.netty.handler.codec.PrematureChannelClosureException;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpUtil;
+import io.tenure.edge.Answerable;
 import io.tenure.edge.Client;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
@@ -25,13 +27,10 @@ import io.tenure.edge.metering.Holdings;
 import io.tenure.edge.metering.ReadThrottle;
 import io.tenure.loop.Fatal;
 import io.tenure.net.DirectSocket;
-import io.tenure.payload.BytesJson;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,9 +42,6 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     implements DirectSocket.Reader, Handlers.OfRequests {
   private static final Logger log = LoggerFactory.getLogger(HttpConnection.class);
 
-  /** Moving costs about as much as a request, so it is for connections that will stay. */
-  private static final int SERVED_BEFORE_MOVING = 4;
-
   /**
    * Closing an idle connection races with the client's next request, and saying so in a response
    * does not. So one that is in use gets half a second to send another.
@@ -55,16 +51,18 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   final Client share;
   public final Holding holding;
 
-  private final Supplier<Routes> wanted;
-  private final ArrayDeque<FullHttpRequest> waiting = new ArrayDeque<>(1);
+  private final Routes routes;
+
+  /** Null unless some request waits, so that an ordinary one does not have to fetch a queue. */
+  private ArrayDeque<FullHttpRequest> waiting;
+
   private ChannelHandlerContext context;
+  private Channel channel;
   private DirectSocket direct;
 
   /** Null if the connection has no timeouts. */
   private ConnectionTimeouts.Guard idleness;
 
-  private Routes routes;
-  private long served;
   private boolean busy;
   private boolean serving;
   private boolean closing;
@@ -75,18 +73,20 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   private int bells;
   private boolean awaitsTokenCheck;
   private Runnable whenAllAnswered;
-  private AtomicReference<Consumer<Result>> expected;
+  private Expectation expected;
 
-  HttpConnection(Routes routes, Supplier<Routes> wanted, Holding holding) {
-    this(routes, wanted, holding, new Client());
+  /** The response that waits for the loop's flush, or null. */
+  private EncodedResponse owed;
+
+  HttpConnection(Routes routes, Holding holding) {
+    this(routes, holding, new Client());
   }
 
-  HttpConnection(Routes routes, Supplier<Routes> wanted, Holding holding, Client share) {
+  HttpConnection(Routes routes, Holding holding, Client share) {
     super(false);
     this.share = share;
     this.holding = holding;
     this.routes = routes;
-    this.wanted = wanted;
   }
 
   @Override
@@ -94,9 +94,14 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     return context;
   }
 
+  Channel channel() {
+    return channel;
+  }
+
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     this.context = context;
+    channel = context.channel();
     direct = holding.direct();
     direct.bypass(holding, this);
   }
@@ -114,11 +119,18 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
 
   @Override
   public boolean wantsMessage() {
-    return !busy && !closing && waiting.isEmpty() && direct.mayWrite();
+    return !busy && !closing && waiting == null && direct.mayWrite();
   }
 
   @Override
-  public boolean readWhole(ByteBuf bytes) {
+  public void readWhole(ByteBuf bytes) {
+    int start = bytes.readerIndex();
+    if (!serveIfWhole(bytes)) {
+      bytes.readerIndex(start);
+    }
+  }
+
+  private boolean serveIfWhole(ByteBuf bytes) {
     FullHttpRequest request = WholeRequests.parse(context, bytes);
     if (request == null) {
       return false;
@@ -141,9 +153,17 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
       request.release();
       holding.taken();
     } else {
+      waiting = waiting == null ? new ArrayDeque<>(1) : waiting;
       waiting.add(request);
       serveWaiting();
     }
+  }
+
+  private FullHttpRequest takeWaiting() {
+    FullHttpRequest request = waiting.remove();
+    waiting = waiting.isEmpty() ? null : waiting;
+    holding.taken();
+    return request;
   }
 
   private void serveWaiting() {
@@ -151,16 +171,16 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
       return;
     }
     serving = true;
-    while (!busy && !waiting.isEmpty() && context.channel().isWritable()) {
+    while (!busy && waiting != null && context.channel().isWritable()) {
       FullHttpRequest request = waiting.element();
       if (request.decoderResult().isFailure()
           || !routes.hasUncheckedToken(request)
           || routes.crypto.tryNow()) {
-        serve(waiting.remove());
+        serve(takeWaiting());
       } else if (routes.crypto.isFullFor(context.channel())) {
         var refusal = new Refusal(Code.OVERLOADED, "too many new tokens wait for their check");
         request.setDecoderResult(DecoderResult.failure(refusal));
-        serve(waiting.remove());
+        serve(takeWaiting());
       } else {
         busy = true;
         awaitsTokenCheck = true;
@@ -169,16 +189,18 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     }
     serving = false;
     // A client that sends ahead, or does not read, is slowed down rather than buffered.
-    holding.throttle.setWanted(waiting.isEmpty());
+    if (waiting != null || !direct.hasIdlePipeline()) {
+      holding.throttle.setWanted(waiting == null);
+    }
     closeIfDone();
     notifyIfAllAnswered();
   }
 
   private void serveInTurn() {
     awaitsTokenCheck = false;
-    if (!waiting.isEmpty()) {
+    if (waiting != null) {
       serving = true;
-      serve(waiting.remove());
+      serve(takeWaiting());
       serving = false;
       serveWaiting();
     }
@@ -186,7 +208,6 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
 
   private void serve(FullHttpRequest request) {
     busy = true;
-    holding.taken();
     ending = endingFor(request);
     wantsBody = !request.method().equals(HttpMethod.HEAD);
     moreHeaders = routes.origins.corsHeaders(request).concat(Proxies.headersFor(request));
@@ -217,74 +238,107 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
    * Returns what takes the result of the request that is being served. A call can outlast its
    * connection by seconds, and does not keep it in memory.
    */
-  Consumer<Result> expectAnswer() {
+  Answerable expectAnswer() {
     return expectAnswer(this::answer);
   }
 
   /** The same, for a route that makes the response itself. */
-  Consumer<Result> expectAnswer(Consumer<Result> responder) {
-    var answer = new AtomicReference<>(responder);
-    expected = answer;
-    return result -> answer.getAndSet(null).accept(result);
+  Answerable expectAnswer(Consumer<Result> responder) {
+    expected = new Expectation(responder);
+    expected.isGone = inputEnded;
+    return expected;
+  }
+
+  private static final class Expectation implements Answerable {
+    /** Null once the result has come. */
+    private Consumer<Result> responder;
+
+    /** TCP does not tell whether a client has closed one side or both, so either counts. */
+    private boolean isGone;
+
+    Expectation(Consumer<Result> responder) {
+      this.responder = responder;
+    }
+
+    @Override
+    public void answer(long tag, Result result) {
+      Consumer<Result> taker = responder;
+      responder = null;
+      taker.accept(result);
+    }
+
+    @Override
+    public boolean isGone() {
+      return isGone;
+    }
   }
 
   /** The client has gone. Returns whether a call is still out, and then {@code ended} is run. */
   boolean abandonCall(Runnable ended) {
-    boolean isOut = expected != null && expected.get() != null;
+    boolean isOut = expected != null && expected.responder != null;
     if (isOut) {
-      expected.set(_ -> ended.run());
+      expected.responder = _ -> ended.run();
+      expected.isGone = true;
     }
     expected = null;
     return isOut;
   }
 
   void answer(Result result) {
-    ByteString value = result.value();
-    if (result.code() == Code.OK && BytesJson.isBytes(value)) {
-      answer(result, Responses.linesOf(result), BytesJson.unmarked(value));
-    } else if (result.code() != Code.OK || value.size() <= Holdings.COPIED_BYTES || !wantsBody) {
-      respond(Responses.of(result));
+    answer(result, Responses.of(result));
+  }
+
+  /** Answers a call with this response, unless the edge has no room for that. */
+  void answer(Result result, EncodedResponse response) {
+    ByteString value = response.body();
+    if (result.code() == Code.OK && value.size() > Holdings.COPIED_BYTES && wantsBody) {
+      sendLarge(result, response);
+    } else if (direct.mayWrite()) {
+      owed = response;
+      routes.flusher.add(this);
     } else {
-      sendLarge(result, Responses.headOf(result), value);
+      respond(response);
     }
   }
 
-  private void sendLarge(Result result, EncodedResponse head, ByteString value) {
+  private void sendLarge(Result result, EncodedResponse response) {
+    ByteString value = response.body();
     ByteBuf body = context.channel().isActive() ? holding.borrow(value) : null;
     if (body == null) {
       respond(Responses.of(result.undeliverable()));
     } else {
-      context.write(encode(head), context.voidPromise());
+      settleEnding();
+      context.write(
+          response.encode(context.alloc(), moreHeaders, ending, /* withBody= */ false),
+          context.voidPromise());
       send(body, _ -> holding.giveBack(value));
     }
   }
 
-  /** Answers a call that has succeeded with another head and body than its JSON would have. */
-  void answer(Result result, String lines, ByteString value) {
-    if (value.size() <= Holdings.COPIED_BYTES || !wantsBody) {
-      respond(EncodedResponse.of(lines, value));
-    } else {
-      sendLarge(result, EncodedResponse.headOnly(lines, value.size()), value);
-    }
+  void flush() {
+    EncodedResponse response = owed;
+    owed = null;
+    respond(response);
   }
 
   void respond(EncodedResponse response) {
-    EncodedResponse whole = complete(response);
-    int bytes = whole.size(ending, wantsBody);
+    settleEnding();
+    int bytes = response.size(moreHeaders, ending, wantsBody);
     ByteBuffer out = ending == Ending.CLOSE ? null : direct.beginWrite(bytes);
     if (out == null) {
       holding.addUnsent(bytes);
-      send(whole.encode(context.alloc(), ending, wantsBody), _ -> holding.addUnsent(-bytes));
+      send(
+          response.encode(context.alloc(), moreHeaders, ending, wantsBody),
+          _ -> holding.addUnsent(-bytes));
       return;
     }
-    whole.copyTo(out, ending, wantsBody);
+    response.copyTo(out, moreHeaders, ending, wantsBody);
     ChannelFuture rest = direct.send(context);
     if (rest != null) {
       holding.addUnsent(bytes);
       rest.addListener(_ -> holding.addUnsent(-bytes));
       holding.report();
     }
-    served++;
     carryOn();
   }
 
@@ -294,21 +348,16 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     send(bytes, _ -> {});
   }
 
-  private ByteBuf encode(EncodedResponse response) {
-    return complete(response).encode(context.alloc(), ending, wantsBody);
-  }
-
-  /** Adds the headers that the request has earned, and settles the {@link #ending}. */
-  private EncodedResponse complete(EncodedResponse response) {
-    ending = bells > 0 ? Ending.CLOSE : ending;
-    return response.with(moreHeaders);
+  private void settleEnding() {
+    if (bells > 0) {
+      ending = Ending.CLOSE;
+    }
   }
 
   private void send(ByteBuf last, ChannelFutureListener whenSent) {
     if (ending != Ending.CLOSE) {
       context.writeAndFlush(last).addListener(whenSent);
       holding.report();
-      served++;
       carryOn();
     } else {
       closing = true;
@@ -319,33 +368,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     }
   }
 
-  /** Between two requests no lane knows of the connection, so it can change to another loop. */
   private void carryOn() {
-    Routes next = served < SERVED_BEFORE_MOVING ? routes : wanted.get();
-    if (next == routes
-        || inputEnded
-        || holding.throttle.hasBacklog()
-        || !waiting.isEmpty()
-        || whenAllAnswered != null
-        || holding.hasUnsentBytes()) {
-      busy = false;
-      serveWaiting();
-    } else {
-      context.deregister().addListener(_ -> moveTo(next));
-    }
-  }
-
-  private void moveTo(Routes next) {
-    if (context.channel().isOpen()) {
-      holding.moveTo(next.holdings);
-      routes = next;
-      next.loop.register(context.channel()).addListener(_ -> arrived());
-    }
-  }
-
-  private void arrived() {
-    holding.report();
-    carryOn();
+    busy = false;
+    serveWaiting();
   }
 
   /**
@@ -370,6 +395,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
       inputEnded = true;
+      if (expected != null) {
+        expected.isGone = true;
+      }
       closeIfDone();
     } else if (event instanceof ReadThrottle.BacklogEnded) {
       notifyIfAllAnswered();
@@ -398,7 +426,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   }
 
   private boolean owesAnswer() {
-    return !closing && (busy || !waiting.isEmpty() || holding.throttle.hasBacklog());
+    return !closing && (busy || waiting != null || holding.throttle.hasBacklog());
   }
 
   private void notifyLater() {
@@ -415,11 +443,11 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   }
 
   private boolean isIdle() {
-    return !busy && waiting.isEmpty() && holding.isIdle();
+    return !busy && waiting == null && holding.isIdle();
   }
 
   private void closeIfDone() {
-    if (inputEnded && waiting.isEmpty() && (!busy || closing)) {
+    if (inputEnded && waiting == null && (!busy || closing)) {
       context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     }
   }
@@ -438,8 +466,10 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   }
 
   private void dropWaiting() {
-    waiting.forEach(FullHttpRequest::release);
-    waiting.clear();
+    if (waiting != null) {
+      waiting.forEach(FullHttpRequest::release);
+      waiting = null;
+    }
   }
 
   @Override

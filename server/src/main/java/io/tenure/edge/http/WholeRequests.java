@@ -5,18 +5,15 @@ import static io.netty.handler.codec.http.HttpHeaderNames.EXPECT;
 import static io.netty.handler.codec.http.HttpHeaderNames.TRANSFER_ENCODING;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.tenure.net.DirectSocket;
 import java.util.ArrayList;
@@ -43,7 +40,7 @@ final class WholeRequests {
 
   private WholeRequests() {}
 
-  /** Returns null if the bytes are anything else. The request does not refer to them. */
+  /** Returns null if the bytes are anything else. The request's body is a part of them. */
   static FullHttpRequest parse(ChannelHandlerContext context, ByteBuf bytes) {
     WholeRequests shared = OF_THREAD.get();
     FullHttpRequest request = null;
@@ -53,7 +50,11 @@ final class WholeRequests {
     } catch (Exception e) {
       throw new DecoderException(e);
     } finally {
-      shared.parts.forEach(ReferenceCountUtil::release);
+      for (int i = 0; i < shared.parts.size(); i++) {
+        if (shared.parts.get(i) instanceof HttpContent part) {
+          part.release();
+        }
+      }
       shared.parts.clear();
       shared.parser.endRequest();
       if (request == null) {
@@ -79,13 +80,13 @@ final class WholeRequests {
     HttpHeaders headers = head.headers();
     if (!headers.contains(CONTENT_LENGTH)) {
       // The pipeline's aggregator does the same.
-      headers.add(CONTENT_LENGTH, HttpHeaderValues.ZERO);
+      headers.add(CONTENT_LENGTH, "0");
     }
     return new DefaultFullHttpRequest(
         head.protocolVersion(),
         head.method(),
         head.uri(),
-        Unpooled.wrappedBuffer(ByteBufUtil.getBytes(body.content())),
+        body.content().retain(),
         headers,
         EmptyHttpHeaders.INSTANCE,
         /* validateRequestLine= */ false);

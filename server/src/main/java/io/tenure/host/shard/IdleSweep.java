@@ -68,6 +68,8 @@ final class IdleSweep {
     }
     if (!activation.isInUse()) {
       activation.retire();
+    } else if (activation.hasRunLately(nowNanos)) {
+      return false;
     } else {
       activation.hibernate();
       activation.markUsed();
