@@ -7,6 +7,7 @@ import io.tenure.group.Log;
 import io.tenure.group.Machine;
 import io.tenure.group.Records;
 import io.tenure.kv.Table;
+import io.tenure.loop.Loop;
 import io.tenure.loop.Pacer;
 import io.tenure.store.export.HeldSnapshots;
 import io.tenure.store.trial.TrialLeases;
@@ -38,6 +39,8 @@ public final class Partition implements Machine {
   private static final Duration ENTRY_INTERVAL = Duration.ofMillis(2);
   private static final int MAX_WAITING = 100_000;
 
+  private static final long QUIET_NANOS = Duration.ofMillis(200).toNanos();
+
   /** Those that ask about one new name are mostly a few edges, and its shard. */
   private static final int MOST_RIDERS = 8;
 
@@ -57,6 +60,7 @@ public final class Partition implements Machine {
   private final Log log;
   private final IntPredicate isShard;
   private final Leadership leadership;
+  private final Loop loop;
   private final Pacer pacer;
   private final Lookups lookups;
   private final HeldSnapshots snapshots;
@@ -65,6 +69,7 @@ public final class Partition implements Machine {
   private final Map<String, Waiter> creators = new HashMap<>();
   private final DirectoryEntry.Builder nextEntry = DirectoryEntry.newBuilder();
   private long nextNumber = 1;
+  private long proposedNanos;
 
   /** A partition that takes any number for a shard's. */
   public Partition(Parts parts) {
@@ -76,6 +81,7 @@ public final class Partition implements Machine {
     this.isShard = isShard;
     this.table = parts.table();
     this.log = parts.log();
+    this.loop = parts.loop();
     this.leadership = new Leadership(parts);
     this.pacer = new Pacer(parts.loop(), ENTRY_INTERVAL, this::propose);
     this.lookups = new Lookups(parts, leadership);
@@ -103,6 +109,10 @@ public final class Partition implements Machine {
     Waiter creator = question.hasNewHome() ? null : creators.get(question.getObject());
     if (creator != null && creator.riders().size() < MOST_RIDERS) {
       creator.riders().add(new Waiter(asker, question, creator.entryNumber(), 0, List.of()));
+      if (loop.nanoTime() - proposedNanos > QUIET_NANOS) {
+        // The creator's entry may have been dropped, which only a later one can show.
+        pacer.request();
+      }
       return;
     }
     int shard = homeOf(question.getObject());
@@ -203,6 +213,7 @@ public final class Partition implements Machine {
 
   private void propose() {
     if (leadership.leads()) {
+      proposedNanos = loop.nanoTime();
       log.propose(nextEntry.setTerm(leadership.term()).setNumber(nextNumber++).build());
     }
     nextEntry.clear();
