@@ -13,6 +13,7 @@ import io.tenure.raft.snapshot.CheckpointTransfers;
 import io.tenure.raft.snapshot.CommitPoint;
 import io.tenure.raft.snapshot.SpareSpace;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +36,8 @@ public final class Engine implements AutoCloseable {
   final Proposals proposals;
   final Intake intake;
   final CheckpointTransfers transfers;
+  final Errands errands;
+  final Probation probation = new Probation();
   private final Pump pump;
   private final SpareSpace spareSpace;
   private Map<ReplicaId, Long> savedByPeers = Map.of();
@@ -55,6 +58,7 @@ public final class Engine implements AutoCloseable {
     this.checkpointer = new Checkpointer(this);
     this.transfers = new CheckpointTransfers(this);
     this.spareSpace = new SpareSpace(context.folder(), this::nanoTime, this::tryToCheckpointEarly);
+    this.errands = new Errands(context.loop(), this::runErrand, new SecureRandom());
     LogMemory memory = context.shared().memory();
     this.proposals = new Proposals(pump::flushSoon, this::nanoTime, peerClocks, memory.proposed());
     this.intake = new Intake(this, memory.received());
@@ -123,6 +127,11 @@ public final class Engine implements AutoCloseable {
     checkpointer.retention.observe(newlySaved(), lastApplied(), nowNanos);
     spareSpace.tick(applier.table());
     checkpointer.beginIfDue();
+    probation.tick(errands::measure, nowNanos);
+  }
+
+  private void runErrand(Runnable then) {
+    context.runner().execute(() -> execute(() -> log.sync(0, () -> execute(then))));
   }
 
   /** The last entry that each peer has saved, for those that saved any since the last call. */

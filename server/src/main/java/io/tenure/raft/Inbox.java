@@ -18,9 +18,9 @@ final class Inbox implements AutoCloseable {
   private static final long RESERVED_BYTES = 256 << 10;
 
   private static final long MOST_BYTES = 64 << 20;
-  private static final int LETTERS_PER_TASK = 128;
+  private static final int LETTERS_PER_TASK = 16;
 
-  private record Letter(Runnable delivery, long bytes) {}
+  private record Letter(Runnable delivery, long bytes, long arrivedNanos) {}
 
   private final Drain drain;
   private final BooleanSupplier mustPause;
@@ -53,12 +53,18 @@ final class Inbox implements AutoCloseable {
       return;
     }
     limiter.acquire(bytes);
-    letters.add(new Letter(delivery, bytes));
+    letters.add(new Letter(delivery, bytes, System.nanoTime()));
     if (isClosed) {
       close();
     } else {
       drain.schedule();
     }
+  }
+
+  /** Of the oldest message that is waiting. Any thread may ask. */
+  long waitNanos() {
+    Letter oldest = letters.peek();
+    return oldest == null ? 0 : System.nanoTime() - oldest.arrivedNanos;
   }
 
   /** Gives back the room of the messages that will never be delivered. */

@@ -20,9 +20,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What a leader does besides leading, for one term: it hands over to home, makes way when it is
- * stuck, unable to save, still applying its log, cut off or on its way out, and brings the voters
- * into line with the map. It also drops a voter that has long been silent: see {@link TwoVoters}.
- * Only the raft loop runs it.
+ * stuck, slow, unable to save, still applying its log, cut off or on its way out, and brings the
+ * voters into line with the map. It also drops a voter that has long been silent: see {@link
+ * TwoVoters}. Only the raft loop runs it.
  */
 final class LeaderDuties {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderDuties.class);
@@ -52,6 +52,7 @@ final class LeaderDuties {
   private final long electedAtIndex;
 
   private final PeerAnswers peers;
+  private final LeadersLag lag = new LeadersLag();
   private final CheckQuorum checkQuorum;
   private final SilentVoters silence;
   private final long shrinkAfterNanos;
@@ -59,6 +60,7 @@ final class LeaderDuties {
   private final LearnerReplication learners;
   private long idleUntilNanos;
   private long stuckSinceNanos;
+  private long slowUntriedFromNanos;
   private long confirmedRevision;
 
   /** The last time at which no voter was known to be stopping. */
@@ -81,6 +83,7 @@ final class LeaderDuties {
     this.learners = new LearnerReplication(engine);
     idleUntilNanos = nowNanos;
     stuckSinceNanos = nowNanos;
+    slowUntriedFromNanos = nowNanos;
     beforeStopNanos = nowNanos;
   }
 
@@ -94,6 +97,10 @@ final class LeaderDuties {
    */
   long confirmedRevision() {
     return confirmedRevision;
+  }
+
+  boolean isBehind() {
+    return lag.isBehind();
   }
 
   void heard(ReplicaId peer, Answer answer, long nowNanos) {
@@ -119,6 +126,11 @@ final class LeaderDuties {
     Standing own = engine.standing(placement.wantedVoters());
     checkQuorum.tick(nowNanos);
     peers.tick(engine.lastApplied(), nowNanos);
+    lag.tick(
+        own.log().index(),
+        engine.lastApplied(),
+        engine.context.runner().messageWaitNanos(),
+        nowNanos);
     silence.tick(peersAmong(own.voters()), nowNanos);
     if (own.voters().stream().noneMatch(it -> orderlyStop.isStopping(it, nowNanos))) {
       beforeStopNanos = nowNanos;
@@ -151,7 +163,10 @@ final class LeaderDuties {
       stuckSinceNanos = nowNanos;
       if (isReplaying) {
         makeWayForQuicker(placement, own, nowNanos);
-      } else if (!voters.isEmpty() && aim == null && nowNanos - idleUntilNanos >= 0) {
+      } else if (!voters.isEmpty()
+          && aim == null
+          && !makeWayIfSlow(placement, voters, nowNanos)
+          && nowNanos - idleUntilNanos >= 0) {
         improve(placement, voters, asMapped, nowNanos);
       }
     }
@@ -160,6 +175,7 @@ final class LeaderDuties {
         !silence.silentFor(Math.min(shrinkAfterNanos / 2, MISSED_AFTER_NANOS)).isEmpty();
     if (stuck
         || isReplaying
+        || lag.isBehind()
         || !asMapped
         || missesAVoter
         || engine.context.cannotSave()
@@ -217,6 +233,36 @@ final class LeaderDuties {
           self,
           heir.get());
     }
+  }
+
+  /**
+   * A backlog alone is no reason, since an heir would get the same load. This replica must also be
+   * far slower than the heir at the same small work. Returns whether it has begun to hand over.
+   */
+  private boolean makeWayIfSlow(Placement placement, List<ReplicaId> voters, long nowNanos) {
+    long errandNanos = lag.isBehind() ? engine.errands.measure() : 0;
+    if (lag.isBehind())
+      LOG.info(
+          "DEBUG group {} errand {} stays {} wait {} peers {}",
+          engine.context.group(),
+          errandNanos / 1000000,
+          lag.staysBehind(),
+          engine.context.runner().messageWaitNanos() / 1000000,
+          peers.firstFarQuicker(errandNanos, voters, nowNanos));
+    if (!lag.staysBehind() || nowNanos - slowUntriedFromNanos < 0) {
+      return false;
+    }
+    List<ReplicaId> others = placement.wantedVoters().stream().filter(voters::contains).toList();
+    boolean hasBegun =
+        peers
+            .firstFarQuicker(errandNanos, others, nowNanos)
+            .filter(heir -> handOver(heir, "it cannot keep up, and that one is quicker", nowNanos))
+            .isPresent();
+    if (hasBegun) {
+      engine.probation.begin(errandNanos, nowNanos);
+      slowUntriedFromNanos = nowNanos + 2 * engine.electionNanos;
+    }
+    return hasBegun;
   }
 
   private void improve(

@@ -77,6 +77,10 @@ final class MachineRunner implements Receiver, AutoCloseable {
     }
   }
 
+  long messageWaitNanos() {
+    return inbox.waitNanos();
+  }
+
   boolean isStuck() {
     return working.isStuck();
   }

@@ -75,12 +75,24 @@ final class PeerAnswers {
         .findFirst();
   }
 
+  /** The first of the candidates that is fit, and whose {@link Errands} take far less than this. */
+  Optional<ReplicaId> firstFarQuicker(long errandNanos, List<ReplicaId> candidates, long nowNanos) {
+    Predicate<Peer> isFarQuicker =
+        it ->
+            it.answer.getErrandNanos() > 0
+                && Errands.isFarSlower(errandNanos, it.answer.getErrandNanos());
+    return candidates.stream()
+        .filter(peer -> fresh(peer, nowNanos).filter(isFarQuicker.and(Peer::fit)).isPresent())
+        .findFirst();
+  }
+
   /**
    * The first of the candidates that is steadily fit. Every change of leader makes the group wait,
    * so there is none while a better candidate has just returned, and will probably be fit soon.
    */
   Optional<ReplicaId> bestHeir(List<ReplicaId> bestFirst, long nowNanos) {
     return bestFirst.stream()
+        .filter(peer -> fresh(peer, nowNanos).filter(it -> it.answer.getIsOnProbation()).isEmpty())
         .filter(peer -> isSteadilyFit(peer, nowNanos) || hasJustReturned(peer, nowNanos))
         .findFirst()
         .filter(peer -> isSteadilyFit(peer, nowNanos));

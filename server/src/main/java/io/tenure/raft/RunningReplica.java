@@ -318,6 +318,7 @@ final class RunningReplica {
       if (engine.raft.leads() && !TwoVoters.pairIn(standing()).isEmpty()) {
         probe.setTwoVotersAtIndex(engine.lastApplied());
       }
+      probe.setAsksForErrands(engine.raft.leads() && leadership != null && leadership.isBehind());
       if (!engine.raft.knowsLeader()) {
         addGivenUp(probe);
       }
@@ -364,7 +365,11 @@ final class RunningReplica {
             .setAppliedIndex(engine.lastApplied())
             .setPlacementRevision(placement.get().revision())
             .setNewestRevision(Math.max(placement.get().revision(), heardRevision))
-            .setProbeRevision(probe.getPlacementRevision());
+            .setProbeRevision(probe.getPlacementRevision())
+            .setIsOnProbation(engine.probation.isOn());
+    if (probe.getAsksForErrands()) {
+      answer.setErrandNanos(Math.max(engine.errands.measure(), engine.probation.slowErrandNanos()));
+    }
     if (!gate.mayStand()) {
       answer
           .setHeardCommitted(gate.hearsay().committed().toLogEnd())
