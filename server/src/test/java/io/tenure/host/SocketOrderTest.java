@@ -9,6 +9,7 @@ import io.tenure.api.Presence;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.loop.ManualLoop;
 import io.tenure.runtime.Application;
+import io.tenure.runtime.Turns;
 import io.tenure.wire.Call;
 import io.tenure.wire.Order;
 import io.tenure.wire.PresenceReport;
@@ -40,7 +41,7 @@ class SocketOrderTest {
   private final StubbedHost host =
       new StubbedHost(
           loop,
-          (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get())),
+          Turns.unwatchedOn(loop),
           IdleRelease.after(Duration.ofHours(1)),
           1L << 30,
           replies::add);

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.host.StubbedHost;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.loop.ManualLoop;
+import io.tenure.runtime.Turns;
 import io.tenure.wire.Call;
 import io.tenure.wire.Status;
 import java.time.Duration;
@@ -23,7 +24,7 @@ class CommitStreamTest {
   private final StubbedHost host =
       new StubbedHost(
           loop,
-          (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get())),
+          Turns.unwatchedOn(loop),
           IdleRelease.after(Duration.ofHours(1)),
           1L << 30,
           reply -> statuses.add(reply.getStatus()));

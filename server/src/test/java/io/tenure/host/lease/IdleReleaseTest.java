@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.host.StubbedHost;
 import io.tenure.loop.ManualLoop;
+import io.tenure.runtime.Turns;
 import io.tenure.wire.Call;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -16,7 +17,7 @@ class IdleReleaseTest {
   private final StubbedHost host =
       new StubbedHost(
           loop,
-          (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get())),
+          Turns.unwatchedOn(loop),
           new IdleRelease(ofMinutes(1), ofMinutes(5)),
           1L << 30,
           _ -> {});

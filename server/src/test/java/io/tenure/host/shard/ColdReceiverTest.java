@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.host.StubbedHost;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.loop.ManualLoop;
+import io.tenure.runtime.Outcome;
+import io.tenure.runtime.TurnTask;
 import io.tenure.wire.Batch;
 import io.tenure.wire.Call;
 import java.time.Duration;
@@ -30,12 +32,17 @@ class ColdReceiverTest {
   private final StubbedHost host =
       new StubbedHost(
           loop,
-          (_, code, finished, _) ->
-              loop.after(
-                  waitForThread.toNanos(), () -> finished.accept(loop.taking(codeMillis, code))),
+          task -> loop.after(waitForThread.toNanos(), () -> runTaking(task)),
           IdleRelease.after(ofMinutes(10)),
           1L << 30,
           _ -> {});
+
+  private void runTaking(TurnTask task) {
+    long startedNanos = loop.nanoTime();
+    Outcome outcome = loop.taking(codeMillis, () -> task.run(startedNanos));
+    long endedNanos = loop.nanoTime();
+    task.finished(outcome, endedNanos - startedNanos, endedNanos);
+  }
 
   @BeforeEach
   void takeEveryObject() {

@@ -8,6 +8,7 @@ import io.tenure.host.StubbedHost;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.object.Activation;
 import io.tenure.loop.ManualLoop;
+import io.tenure.runtime.Turns;
 import io.tenure.wire.Call;
 import io.tenure.wire.Load;
 import io.tenure.wire.Status;
@@ -25,7 +26,7 @@ class MemoryTest {
   private final StubbedHost host =
       new StubbedHost(
           loop,
-          (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get())),
+          Turns.unwatchedOn(loop),
           IdleRelease.after(Duration.ofHours(1)),
           BUDGET_BYTES,
           reply -> statuses.add(reply.getStatus()));
