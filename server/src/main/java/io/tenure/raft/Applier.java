@@ -3,6 +3,7 @@ package io.tenure.raft;
 import io.tenure.group.Machine;
 import io.tenure.kv.RocksTable;
 import io.tenure.loop.Drain;
+import io.tenure.loop.EndOfPass;
 import io.tenure.raft.core.Checkpoint;
 import io.tenure.raft.core.Entry;
 import io.tenure.raft.core.Listener;
@@ -39,6 +40,7 @@ final class Applier implements Listener, AutoCloseable {
   private final CommittedLog committed;
   private final Queue<Step> steps = new ConcurrentLinkedQueue<>();
   private final Drain drain;
+  private final EndOfPass nextTurn;
   private final ApplyPace pace;
   private final Path tableFolder;
 
@@ -60,7 +62,14 @@ final class Applier implements Listener, AutoCloseable {
     this.engine = engine;
     this.context = engine.context;
     this.committed = new CommittedLog(log);
-    this.drain = new Drain(context.runner()::execute, this::takeATurn);
+    this.drain =
+        new Drain(
+            context.runner()::execute,
+            () -> {
+              takeATurn();
+              return false;
+            });
+    this.nextTurn = context.runner().afterOthers(this::takeATurn);
     this.pace = new ApplyPace(context.loop(), drain::schedule);
     this.tableFolder = context.folder().resolve("table");
     openTable();
@@ -152,19 +161,19 @@ final class Applier implements Listener, AutoCloseable {
     drain.schedule();
   }
 
-  /** Returns whether more is waiting. After a failure, the next start resumes from the table. */
-  private boolean takeATurn() {
+  /** After a failure, the next start resumes from the table. */
+  private void takeATurn() {
     long begunNanos = engine.nanoTime();
     try {
       while (!engine.latch.isBlown() && tryToStep()) {
         if (engine.nanoTime() - begunNanos > TURN_NANOS) {
-          return true;
+          nextTurn.request();
+          return;
         }
       }
     } catch (Throwable thrown) {
       engine.latch.blow(thrown);
     }
-    return false;
   }
 
   private boolean tryToStep() throws IOException {

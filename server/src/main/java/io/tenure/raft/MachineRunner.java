@@ -4,10 +4,12 @@ import com.google.protobuf.Message;
 import io.tenure.flow.ByteBudget;
 import io.tenure.group.Machine;
 import io.tenure.kv.DiskException;
+import io.tenure.loop.CarriedLoop;
 import io.tenure.loop.CpuLoad;
+import io.tenure.loop.EndOfPass;
 import io.tenure.loop.Loop;
+import io.tenure.loop.LoopPool;
 import io.tenure.loop.Stopwatch;
-import io.tenure.loop.ThreadLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Receiver;
 import java.util.concurrent.CompletableFuture;
@@ -16,23 +18,31 @@ import java.util.function.Function;
 
 /**
  * Runs a group's machines, one after another, on the group's own loop. Their entries, messages and
- * timers all run there, so they need no lock.
+ * timers all run there, so they need no lock. The loops of all groups share as few threads as keep
+ * up with them, and one that waits for its disk is soon left alone with its thread.
  */
 final class MachineRunner implements Receiver, AutoCloseable {
-  private final ThreadLoop loop;
+  private final LoopPool pool;
+  private final CarriedLoop loop;
   private final Inbox inbox;
   private final Stopwatch working = new Stopwatch();
 
   private volatile Life life;
 
-  MachineRunner(String name, ByteBudget inboxBudget) {
-    loop = new ThreadLoop(name);
+  MachineRunner(LoopPool pool, ByteBudget inboxBudget) {
+    this.pool = pool;
+    loop = pool.newLoop();
     inbox = new Inbox(loop, inboxBudget);
   }
 
   /** Any thread may call this. */
   void execute(Runnable task) {
     loop.execute(task);
+  }
+
+  /** The loop's other tasks, and the other loops of its thread, get a turn before each run. */
+  EndOfPass afterOthers(Runnable work) {
+    return new EndOfPass(loop, work);
   }
 
   /** For the loop. Its table's failures blow this fuse. */
@@ -90,6 +100,7 @@ final class MachineRunner implements Receiver, AutoCloseable {
     Life current = life;
     if (current != null) {
       inbox.offer(message, () -> current.run(() -> current.machine.receive(from, message)));
+      pool.freeBlockedLoops();
     }
   }
 
@@ -122,6 +133,11 @@ final class MachineRunner implements Receiver, AutoCloseable {
     }
 
     @Override
+    public long passNanos() {
+      return loop.passNanos();
+    }
+
+    @Override
     public long wallMillis() {
       return loop.wallMillis();
     }
@@ -134,6 +150,11 @@ final class MachineRunner implements Receiver, AutoCloseable {
     @Override
     public void execute(Runnable task) {
       loop.execute(() -> run(task));
+    }
+
+    @Override
+    public void atEndOfPass(Runnable task) {
+      loop.atEndOfPass(() -> run(task));
     }
 
     @Override

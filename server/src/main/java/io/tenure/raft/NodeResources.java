@@ -3,6 +3,7 @@ package io.tenure.raft;
 import io.tenure.flow.ByteBudget;
 import io.tenure.kv.Rocks;
 import io.tenure.loop.Loop;
+import io.tenure.loop.LoopPool;
 import io.tenure.raft.snapshot.CheckpointSender;
 import io.tenure.wire.Address;
 import io.tenure.wire.Outbox;
@@ -26,6 +27,7 @@ public record NodeResources(
     Outbox outbox,
     Rocks rocks,
     Loop raftLoop,
+    LoopPool machineLoops,
     ExecutorService background,
     CheckpointSender checkpointSender,
     MapConfirmer mapConfirmer,

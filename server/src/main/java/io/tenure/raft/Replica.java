@@ -66,8 +66,7 @@ final class Replica {
     loop = new ReplicaLoop(shared.raftLoop(), shared.background());
     nextSearchNanos = loop.nanoTime();
     inbox = new Inbox(loop, shared.inboxBudget(), loop::hasWorkAside);
-    MachineRunner runner =
-        new MachineRunner(shared.node() + "-machine-" + group, shared.inboxBudget());
+    var runner = new MachineRunner(shared.machineLoops(), shared.inboxBudget());
     ReplicaId self = placement.replicaOn(shared.node());
     context =
         new ReplicaContext(

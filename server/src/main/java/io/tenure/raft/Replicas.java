@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import io.tenure.group.Machine;
 import io.tenure.kv.Rocks;
 import io.tenure.loop.Loop;
+import io.tenure.loop.LoopPool;
 import io.tenure.raft.snapshot.CheckpointSender;
 import io.tenure.wire.Address;
 import io.tenure.wire.Outbox;
@@ -75,6 +76,7 @@ public final class Replicas implements Receiver, AutoCloseable {
             outboxes.apply(Address.raft(node)),
             new Rocks(settings.folder(), settings.cacheBytes()),
             raftLoop,
+            new LoopPool(node + "-machine", Runtime.getRuntime().availableProcessors()),
             Executors.newCachedThreadPool(
                 Thread.ofPlatform().name(node + "-disk-", 0).daemon().factory()),
             new CheckpointSender(node),

@@ -5,6 +5,6 @@
  * <p>{@link io.tenure.raft.Replicas} is the way in, and any thread may call it. All replicas share
  * the node's <em>raft loop</em>, which takes their messages and runs their gates, elections and
  * logs. Each has a <em>machine loop</em> of its own, for the machine's entries, messages and
- * timers.
+ * timers. Those loops share threads.
  */
 package io.tenure.raft;
