@@ -122,7 +122,7 @@ public final class Transport {
 
   /** The loop of the links, for logic that should share their thread. It must never block. */
   public Loop loop() {
-    return new NettyLoop(loop);
+    return NettyLoop.of(loop);
   }
 
   public OlderPeers olderPeers() {

@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
  */
 final class Errands {
   /** No errand is slow unless it takes this long, and this many times as long as another. */
-  private static final long LEAST_SLOW_NANOS = Duration.ofMillis(25).toNanos();
+  private static final long LEAST_SLOW_NANOS = Duration.ofMillis(40).toNanos();
 
   private static final int SLOW_FACTOR = 4;
 

@@ -5,8 +5,8 @@ import java.util.ArrayDeque;
 
 /** Whether a leader keeps its group's work waiting, for whatever reason. It reads no clock. */
 final class LeadersLag {
-  /** More than a commit takes between any two regions. */
-  private static final long LATE_NANOS = Duration.ofMillis(400).toNanos();
+  /** Hosts have only so much on its way, so even a very slow leader sees no long waits itself. */
+  private static final long LATE_NANOS = Duration.ofMillis(200).toNanos();
 
   /** One pause of the process makes everything late, but only for a moment. */
   private static final long LASTING_NANOS = Duration.ofMillis(750).toNanos();
