@@ -27,6 +27,9 @@ public final class Engine implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
   private static final long MOST_SEGMENT_BYTES = 16 << 20;
 
+  /** A backlog grows quickly in such a group, so it knows beforehand how quick its replicas are. */
+  private static final int BUSY_ENTRIES_PER_TICK = 10;
+
   public final ReplicaContext context;
   public final FailureLatch latch;
   public final Checkpointer checkpointer;
@@ -37,10 +40,10 @@ public final class Engine implements AutoCloseable {
   final Intake intake;
   final CheckpointTransfers transfers;
   final Errands errands;
-  final Probation probation = new Probation();
   private final Pump pump;
   private final SpareSpace spareSpace;
   private Map<ReplicaId, Long> savedByPeers = Map.of();
+  private long lastIndexAtTick;
 
   // These are null until it has started.
   Raft raft;
@@ -127,7 +130,11 @@ public final class Engine implements AutoCloseable {
     checkpointer.retention.observe(newlySaved(), lastApplied(), nowNanos);
     spareSpace.tick(applier.table());
     checkpointer.beginIfDue();
-    probation.tick(errands::measure, nowNanos);
+    context.shared().probation().tick(errands::measure, nowNanos);
+    if (raft.log().lastIndex() - lastIndexAtTick >= BUSY_ENTRIES_PER_TICK) {
+      errands.keepRunning();
+    }
+    lastIndexAtTick = raft.log().lastIndex();
   }
 
   private void runErrand(Runnable then) {

@@ -1,5 +1,7 @@
 package io.tenure.raft;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.tenure.loop.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -13,7 +15,7 @@ import java.util.stream.LongStream;
  * passes the group's backlog. So it is quick on a node that is only overloaded, and slow on one
  * that is short of CPU, is paused again and again, or waits for its disk.
  *
- * <p>Errands are run only while somebody asks for them. Only the raft loop calls this.
+ * <p>A few errands are run each second, but only while somebody asks for them. Only the raft loop calls this.
  */
 final class Errands {
   /** No errand is slow unless it takes this long, and this many times as long as another. */
@@ -22,16 +24,21 @@ final class Errands {
   private static final int SLOW_FACTOR = 4;
 
   /** A quota of CPU repeats every 100 ms, and a fixed pause could fall in step with that. */
-  private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(400).toNanos();
 
-  private static final long WANTED_FOR_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long LONGEST_PAUSE_AFTER_SLOW_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long WANTED_FOR_NANOS = Duration.ofSeconds(5).toNanos();
+
+  // It judges by the errands of the last second. One long pause must not decide, so by three or more.
+  private static final long JUDGED_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int FEWEST = 3;
-  private static final int MOST = 9;
+
+  private record Ended(long atNanos, long tookNanos) {}
 
   private final Loop loop;
   private final Consumer<Runnable> errand;
   private final RandomGenerator random;
-  private final ArrayDeque<Long> latestNanos = new ArrayDeque<>();
+  private final ArrayDeque<Ended> latest = new ArrayDeque<>();
   private boolean isRunning;
   private long dueNanos;
   private long wantedUntilNanos;
@@ -53,37 +60,50 @@ final class Errands {
     return nanos >= LEAST_SLOW_NANOS;
   }
 
-  /** Has errands run for the next moments. Returns the median of the latest, or 0 if too few. */
-  long measure() {
-    long nowNanos = loop.nanoTime();
-    wantedUntilNanos = nowNanos + WANTED_FOR_NANOS;
+  /** Has errands run for the next seconds. */
+  void keepRunning() {
+    wantedUntilNanos = loop.nanoTime() + WANTED_FOR_NANOS;
     if (!isRunning) {
       isRunning = true;
-      latestNanos.clear();
-      beginNext();
+      latest.clear();
+      beginWithin(LONGEST_PAUSE_AFTER_SLOW_NANOS);
     }
-    // One that is still under way counts too, with the time that it has taken so far.
-    LongStream overdue = LongStream.of(nowNanos - dueNanos).filter(Errands::isSlowAtAll);
-    long[] sorted =
-        LongStream.concat(latestNanos.stream().mapToLong(it -> it), overdue).sorted().toArray();
-    return sorted.length < FEWEST ? 0 : Math.max(1, sorted[sorted.length / 2]);
   }
 
-  private void beginNext() {
-    long pauseNanos = random.nextLong(LONGEST_PAUSE_NANOS);
+  /** The same, and returns the median of the latest, or 0 if there are too few yet. */
+  long measure() {
+    keepRunning();
+    long nowNanos = loop.nanoTime();
+    List<Long> judged = new ArrayList<>();
+    if (isSlowAtAll(nowNanos - dueNanos)) {
+      judged.add(nowNanos - dueNanos); // It is still under way, and has taken this long so far.
+    }
+    for (Ended errand : latest.reversed()) {
+      if (judged.size() < FEWEST || nowNanos - errand.atNanos < JUDGED_NANOS) {
+        judged.add(errand.tookNanos);
+      }
+    }
+    judged.sort(null);
+    return judged.size() < FEWEST ? 0 : Math.max(1, judged.get((judged.size() - 1) / 2));
+  }
+
+  private void beginWithin(long longestPauseNanos) {
+    long pauseNanos = random.nextLong(longestPauseNanos);
     dueNanos = loop.nanoTime() + pauseNanos;
     loop.after(pauseNanos, () -> errand.accept(this::ended));
   }
 
   private void ended() {
     long nowNanos = loop.nanoTime();
-    if (latestNanos.size() == MOST) {
-      latestNanos.remove();
+    long tookNanos = nowNanos - dueNanos;
+    latest.add(new Ended(nowNanos, tookNanos));
+    while (latest.size() > FEWEST && nowNanos - latest.getFirst().atNanos >= JUDGED_NANOS) {
+      latest.remove();
     }
-    latestNanos.add(nowNanos - dueNanos);
     isRunning = nowNanos - wantedUntilNanos < 0;
     if (isRunning) {
-      beginNext();
+      boolean isUrgent = isSlowAtAll(tookNanos) || latest.size() < FEWEST;
+      beginWithin(isUrgent ? LONGEST_PAUSE_AFTER_SLOW_NANOS : LONGEST_PAUSE_NANOS);
     }
   }
 }

@@ -52,7 +52,7 @@ final class LeaderDuties {
   private final long electedAtIndex;
 
   private final PeerAnswers peers;
-  private final LeadersLag lag = new LeadersLag();
+  private final LeadersLag lag;
   private final CheckQuorum checkQuorum;
   private final SilentVoters silence;
   private final long shrinkAfterNanos;
@@ -61,6 +61,10 @@ final class LeaderDuties {
   private long idleUntilNanos;
   private long stuckSinceNanos;
   private long slowUntriedFromNanos;
+
+  /** Who could take over from it, best first. Empty unless it is behind, and free to hand over. */
+  private List<ReplicaId> relievers = List.of();
+
   private long confirmedRevision;
 
   /** The last time at which no voter was known to be stopping. */
@@ -76,6 +80,7 @@ final class LeaderDuties {
     this.electedNanos = nowNanos;
     this.electedAtIndex = engine.raft.log().end().index();
     this.peers = new PeerAnswers(self, term, engine.lastApplied(), nowNanos);
+    this.lag = new LeadersLag(nowNanos);
     this.checkQuorum = new CheckQuorum(self.node(), engine.electionNanos, nowNanos);
     this.silence = new SilentVoters(nowNanos);
     this.shrinkAfterNanos = engine.context.shared().settings().shrinkAfter().toNanos();
@@ -99,13 +104,11 @@ final class LeaderDuties {
     return confirmedRevision;
   }
 
-  boolean isBehind() {
-    return lag.isBehind();
-  }
-
   void heard(ReplicaId peer, Answer answer, long nowNanos) {
     peers.heard(peer, answer, nowNanos);
     silence.heard(peer);
+    // On a very slow node, the answer would be stale by the next tick.
+    makeWayIfSlow(nowNanos);
   }
 
   /** However late the reply is, the peer is there. But one that cannot save is as good as lost. */
@@ -157,19 +160,24 @@ final class LeaderDuties {
     }
     boolean stuck = engine.isStuck();
     boolean isReplaying = !engine.servesIn(term) && nowNanos - electedNanos >= REPLAY_NANOS;
+    relievers = List.of();
     if (stuck) {
       makeWay(placement, nowNanos);
     } else {
       stuckSinceNanos = nowNanos;
       if (isReplaying) {
         makeWayForQuicker(placement, own, nowNanos);
-      } else if (!voters.isEmpty()
-          && aim == null
-          && !makeWayIfSlow(placement, voters, nowNanos)
-          && nowNanos - idleUntilNanos >= 0) {
-        improve(placement, voters, asMapped, nowNanos);
+      } else if (!voters.isEmpty() && aim == null) {
+        if (lag.isBehind()) {
+          relievers = placement.wantedVoters().stream().filter(voters::contains).toList();
+          makeWayIfSlow(nowNanos);
+        }
+        if (nowNanos - idleUntilNanos >= 0) {
+          improve(placement, voters, asMapped, nowNanos);
+        }
       }
     }
+
     Set<String> toProbe = new LinkedHashSet<>(nodesOf(betters(placement)));
     boolean missesAVoter =
         !silence.silentFor(Math.min(shrinkAfterNanos / 2, MISSED_AFTER_NANOS)).isEmpty();
@@ -237,32 +245,19 @@ final class LeaderDuties {
 
   /**
    * A backlog alone is no reason, since an heir would get the same load. This replica must also be
-   * far slower than the heir at the same small work. Returns whether it has begun to hand over.
+   * far slower than the heir at the same small work.
    */
-  private boolean makeWayIfSlow(Placement placement, List<ReplicaId> voters, long nowNanos) {
-    long errandNanos = lag.isBehind() ? engine.errands.measure() : 0;
-    if (lag.isBehind())
-      LOG.info(
-          "DEBUG group {} errand {} stays {} wait {} peers {}",
-          engine.context.group(),
-          errandNanos / 1000000,
-          lag.staysBehind(),
-          engine.context.runner().messageWaitNanos() / 1000000,
-          peers.firstFarQuicker(errandNanos, voters, nowNanos));
-    if (!lag.staysBehind() || nowNanos - slowUntriedFromNanos < 0) {
-      return false;
+  private void makeWayIfSlow(long nowNanos) {
+    if (relievers.isEmpty() || engine.term() != term || nowNanos - slowUntriedFromNanos < 0) {
+      return;
     }
-    List<ReplicaId> others = placement.wantedVoters().stream().filter(voters::contains).toList();
-    boolean hasBegun =
-        peers
-            .firstFarQuicker(errandNanos, others, nowNanos)
-            .filter(heir -> handOver(heir, "it cannot keep up, and that one is quicker", nowNanos))
-            .isPresent();
-    if (hasBegun) {
-      engine.probation.begin(errandNanos, nowNanos);
+    long errandNanos = engine.errands.measure();
+    Optional<ReplicaId> heir = peers.firstFarQuicker(errandNanos, relievers, nowNanos);
+    LOG.info("DEBUG group {} errand {} heir {}", engine.context.group(), errandNanos / 1000000, heir);
+    if (heir.isPresent() && handOver(heir.get(), "it is too slow to keep up", nowNanos)) {
+      engine.context.shared().probation().begin(errandNanos, nowNanos);
       slowUntriedFromNanos = nowNanos + 2 * engine.electionNanos;
     }
-    return hasBegun;
   }
 
   private void improve(

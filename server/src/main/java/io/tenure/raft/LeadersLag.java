@@ -1,51 +1,40 @@
 package io.tenure.raft;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
 
 /** Whether a leader keeps its group's work waiting, for whatever reason. It reads no clock. */
 final class LeadersLag {
   /** Hosts have only so much on its way, so even a very slow leader sees no long waits itself. */
   private static final long LATE_NANOS = Duration.ofMillis(200).toNanos();
 
-  /** One pause of the process makes everything late, but only for a moment. */
-  private static final long LASTING_NANOS = Duration.ofMillis(750).toNanos();
-
   /** A leader that barely copes is late only now and then. */
-  private static final long FORGOTTEN_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long FORGOTTEN_AFTER_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private record Logged(long lastIndex, long nanos) {}
+  private long tickedNanos;
+  private long lastIndexAtTick;
+  private long behindUntilNanos;
 
-  private final ArrayDeque<Logged> unapplied = new ArrayDeque<>();
-  private boolean isBehind;
-  private long firstLateNanos;
-  private long lastLateNanos;
+  LeadersLag(long nowNanos) {
+    tickedNanos = nowNanos;
+    behindUntilNanos = nowNanos;
+  }
 
   /**
-   * To be called a few times a second.
+   * To be called every 200 to 300 ms. Whatever makes this call late makes commits late too.
    *
    * @param messageWaitNanos how long the oldest message for its machine has waited
    */
   void tick(long lastIndex, long appliedIndex, long messageWaitNanos, long nowNanos) {
-    unapplied.removeIf(it -> it.lastIndex <= appliedIndex);
-    long waitNanos = unapplied.isEmpty() ? 0 : nowNanos - unapplied.getFirst().nanos;
-    if (lastIndex > (unapplied.isEmpty() ? appliedIndex : unapplied.getLast().lastIndex)) {
-      unapplied.add(new Logged(lastIndex, nowNanos));
+    boolean isTickLate = nowNanos - tickedNanos >= 5 * LATE_NANOS / 2;
+    if (isTickLate || appliedIndex < lastIndexAtTick || messageWaitNanos >= LATE_NANOS) {
+      behindUntilNanos = nowNanos + FORGOTTEN_AFTER_NANOS;
     }
-    if (Math.max(waitNanos, messageWaitNanos) >= LATE_NANOS) {
-      firstLateNanos = isBehind ? firstLateNanos : nowNanos;
-      lastLateNanos = nowNanos;
-      isBehind = true;
-    } else if (nowNanos - lastLateNanos >= FORGOTTEN_AFTER_NANOS) {
-      isBehind = false;
-    }
+    tickedNanos = nowNanos;
+    lastIndexAtTick = lastIndex;
   }
 
+  /** As of the last tick. */
   boolean isBehind() {
-    return isBehind;
-  }
-
-  boolean staysBehind() {
-    return isBehind && lastLateNanos - firstLateNanos >= LASTING_NANOS;
+    return tickedNanos - behindUntilNanos < 0;
   }
 }

@@ -35,4 +35,5 @@ public record NodeResources(
     ByteBudget inboxBudget,
     LogMemory memory,
     WriteCheck writeCheck,
+    Probation probation,
     AtomicBoolean stopping) {}

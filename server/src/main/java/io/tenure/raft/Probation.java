@@ -4,13 +4,13 @@ import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /**
- * Keeps the lead from returning to a replica that has handed over because it was slow, until its
- * {@link Errands} have long been far quicker than they were. A follower has less to do, and may
+ * Keeps the lead of any group from going to a node that has handed one over because it was slow,
+ * until its {@link Errands} have long been far quicker than they were. A follower has less to do, and may
  * look well within a quota that is too small for a leader. So each relapse doubles the time.
  *
- * <p>Only speed depends on this: the replica still votes and stands. It reads no clock.
+ * <p>Only speed depends on this: its replicas still vote and stand. It reads no clock, and any thread may use it.
  */
-final class Probation {
+public final class Probation {
   private static final long FIRST_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long LONGEST_NANOS = Duration.ofMinutes(10).toNanos();
 
@@ -20,7 +20,7 @@ final class Probation {
   private long lengthNanos;
   private long endsNanos;
 
-  void begin(long errandNanos, long nowNanos) {
+  synchronized void begin(long errandNanos, long nowNanos) {
     if (!isOn()) {
       boolean isRelapse = lengthNanos > 0 && nowNanos - endsNanos < LONGEST_NANOS;
       lengthNanos = isRelapse ? Math.min(2 * lengthNanos, LONGEST_NANOS) : FIRST_NANOS;
@@ -29,17 +29,17 @@ final class Probation {
     endsNanos = nowNanos + lengthNanos;
   }
 
-  boolean isOn() {
+  synchronized boolean isOn() {
     return slowErrandNanos > 0;
   }
 
   /** What its errands took when it handed over, or 0 if it is not on probation. */
-  long slowErrandNanos() {
+  synchronized long slowErrandNanos() {
     return slowErrandNanos;
   }
 
-  /** To be called a few times a second. It asks for errands only while it is on. */
-  void tick(LongSupplier errandNanos, long nowNanos) {
+  /** Each replica calls this a few times a second. It asks for errands only while it is on. */
+  synchronized void tick(LongSupplier errandNanos, long nowNanos) {
     if (!isOn()) {
       return;
     }

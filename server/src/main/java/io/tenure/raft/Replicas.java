@@ -85,6 +85,7 @@ public final class Replicas implements Receiver, AutoCloseable {
             Inbox.newBudget(Runtime.getRuntime().maxMemory()),
             LogMemory.of(Runtime.getRuntime().maxMemory()),
             new WriteCheck(settings.folder()),
+            new Probation(),
             new AtomicBoolean());
     folders = new ReplicaFolders(settings.folder());
     folders.list().forEach(this::noteOnDisk);

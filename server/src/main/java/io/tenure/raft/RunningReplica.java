@@ -318,7 +318,6 @@ final class RunningReplica {
       if (engine.raft.leads() && !TwoVoters.pairIn(standing()).isEmpty()) {
         probe.setTwoVotersAtIndex(engine.lastApplied());
       }
-      probe.setAsksForErrands(engine.raft.leads() && leadership != null && leadership.isBehind());
       if (!engine.raft.knowsLeader()) {
         addGivenUp(probe);
       }
@@ -347,6 +346,7 @@ final class RunningReplica {
     }
     twoVotersAtIndex = Math.max(twoVotersAtIndex, probe.getTwoVotersAtIndex());
     Standing own = standing();
+    Probation probation = context.shared().probation();
     Answer.Builder answer =
         Answer.newBuilder()
             .setNonce(probe.getNonce())
@@ -366,10 +366,8 @@ final class RunningReplica {
             .setPlacementRevision(placement.get().revision())
             .setNewestRevision(Math.max(placement.get().revision(), heardRevision))
             .setProbeRevision(probe.getPlacementRevision())
-            .setIsOnProbation(engine.probation.isOn());
-    if (probe.getAsksForErrands()) {
-      answer.setErrandNanos(Math.max(engine.errands.measure(), engine.probation.slowErrandNanos()));
-    }
+            .setErrandNanos(Math.max(engine.errands.measure(), probation.slowErrandNanos()))
+            .setIsOnProbation(probation.isOn());
     if (!gate.mayStand()) {
       answer
           .setHeardCommitted(gate.hearsay().committed().toLogEnd())

@@ -64,6 +64,10 @@ final class Feed {
     return nextIndex;
   }
 
+  boolean hasSent(long index) {
+    return !isProbing && nextIndex > index && outline.termAt(index) > 0;
+  }
+
   /** A heartbeat builds on what the peer has saved, and so finds out if its disk has lost that. */
   void beat(long nowNanos) {
     call(Call.Kind.HEARTBEAT, outline.termAt(savedIndex) == 0 ? 0 : savedIndex, nowNanos);

@@ -14,7 +14,7 @@ import java.util.Set;
  * {@link VoterChange}.
  */
 final class Leading {
-  /** A peer that is told to stand once it has saved the log up to this index. */
+  /** A peer that is told to stand once it has the log up to this index. */
   private record Heir(ReplicaId peer, long index, long begunNanos) {}
 
   final Feeds feeds;
@@ -32,6 +32,7 @@ final class Leading {
   /** Null unless it is handing over. */
   private Heir heir;
 
+  private boolean isHeirToldEarly;
   private boolean isHeirTold;
   private boolean isShut;
 
@@ -108,6 +109,7 @@ final class Leading {
     boolean isPossible = !isShut && voters().include(peer) && !peer.equals(seat.self());
     if (isPossible) {
       heir = new Heir(peer, log.lastIndex(), nowNanos);
+      isHeirToldEarly = false;
       isHeirTold = false;
     }
     return isPossible;
@@ -150,12 +152,27 @@ final class Leading {
       boolean isHeir = heir != null && heir.peer.equals(feed.peer);
       long intervalNanos = isHeir ? 0 : Slack.sendIntervalNanos(feed, feeds.all, voters());
       waitNanos = Math.min(waitNanos, feed.send(lastIndexFor(feed.peer), intervalNanos, nowNanos));
-      if (isHeir && !isHeirTold && feed.savedIndex >= heir.index) {
-        isHeirTold = true;
-        tellToStand(feed.peer, nowNanos);
+      if (isHeir && !isHeirTold) {
+        tellHeirIfDue(feed, nowNanos);
       }
     }
     return waitNanos;
+  }
+
+  /**
+   * The word travels right behind the last entries, so a leader that is slow or far away need not
+   * wait for their acknowledgement. If they were lost the heir ignores it, and is told again.
+   */
+  private void tellHeirIfDue(Feed feed, long nowNanos) {
+    if (feed.savedIndex >= heir.index) {
+      isHeirTold = true;
+      tellToStand(feed.peer, nowNanos);
+    } else if (!isHeirToldEarly && feed.hasSent(heir.index)) {
+      isHeirToldEarly = true;
+      var last = new Position(log.outline.termAt(heir.index), heir.index);
+      Call.Builder word = seat.newCall(Call.Kind.STAND_NOW).setPrevious(last.toLogEnd());
+      seat.mail().call(feed.peer, word.setHasEntries(true), nowNanos);
+    }
   }
 
   /** An earlier term's entry may yet be replaced, however many have it. */

@@ -163,6 +163,7 @@ final class Roles {
     boolean mayStand =
         call.getTerm() == ballot.term()
             && isFollower()
+            && seat.log().matches(call.getPrevious().getIndex(), call.getPrevious().getTerm())
             && voters().include(seat.self())
             && !voters().includePartly(seat.self());
     if (mayStand) {
