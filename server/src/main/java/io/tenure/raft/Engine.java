@@ -27,9 +27,6 @@ public final class Engine implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
   private static final long MOST_SEGMENT_BYTES = 16 << 20;
 
-  /** A backlog grows quickly in such a group, so it knows beforehand how quick its replicas are. */
-  private static final int BUSY_ENTRIES_PER_TICK = 10;
-
   public final ReplicaContext context;
   public final FailureLatch latch;
   public final Checkpointer checkpointer;
@@ -43,7 +40,6 @@ public final class Engine implements AutoCloseable {
   private final Pump pump;
   private final SpareSpace spareSpace;
   private Map<ReplicaId, Long> savedByPeers = Map.of();
-  private long lastIndexAtTick;
 
   // These are null until it has started.
   Raft raft;
@@ -130,11 +126,7 @@ public final class Engine implements AutoCloseable {
     checkpointer.retention.observe(newlySaved(), lastApplied(), nowNanos);
     spareSpace.tick(applier.table());
     checkpointer.beginIfDue();
-    context.shared().probation().tick(errands::measure, nowNanos);
-    if (raft.log().lastIndex() - lastIndexAtTick >= BUSY_ENTRIES_PER_TICK) {
-      errands.keepRunning();
-    }
-    lastIndexAtTick = raft.log().lastIndex();
+    context.shared().probation().tick(errands::worstNanos, nowNanos);
   }
 
   private void runErrand(Runnable then) {

@@ -1,13 +1,12 @@
 package io.tenure.raft;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.tenure.loop.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.LongStream;
 
 /**
  * Measures how promptly a replica gets work done. An <em>errand</em> goes the way of a commit, from
@@ -15,7 +14,8 @@ import java.util.stream.LongStream;
  * passes the group's backlog. So it is quick on a node that is only overloaded, and slow on one
  * that is short of CPU, is paused again and again, or waits for its disk.
  *
- * <p>A few errands are run each second, but only while somebody asks for them. Only the raft loop calls this.
+ * <p>A few errands are run each second, but only while somebody asks for them. Only the raft loop
+ * calls this.
  */
 final class Errands {
   /** No errand is slow unless it takes this long, and this many times as long as another. */
@@ -29,7 +29,8 @@ final class Errands {
   private static final long LONGEST_PAUSE_AFTER_SLOW_NANOS = Duration.ofMillis(100).toNanos();
   private static final long WANTED_FOR_NANOS = Duration.ofSeconds(5).toNanos();
 
-  // It judges by the errands of the last second. One long pause must not decide, so by three or more.
+  // It judges by the errands of the last second. One long pause must not decide, so by three or
+  // more.
   private static final long JUDGED_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int FEWEST = 3;
 
@@ -56,7 +57,7 @@ final class Errands {
     return nanos >= LEAST_SLOW_NANOS && nanos >= SLOW_FACTOR * otherNanos;
   }
 
-  static boolean isSlowAtAll(long nanos) {
+  private static boolean isSlowAtAll(long nanos) {
     return nanos >= LEAST_SLOW_NANOS;
   }
 
@@ -71,7 +72,18 @@ final class Errands {
   }
 
   /** The same, and returns the median of the latest, or 0 if there are too few yet. */
-  long measure() {
+  long usualNanos() {
+    List<Long> judged = judged();
+    return judged.size() < FEWEST ? 0 : Math.max(1, judged.get((judged.size() - 1) / 2));
+  }
+
+  /** The same for the slowest. A replica must not pass for quick by luck. */
+  long worstNanos() {
+    List<Long> judged = judged();
+    return judged.size() < FEWEST ? 0 : Math.max(1, judged.getLast());
+  }
+
+  private List<Long> judged() {
     keepRunning();
     long nowNanos = loop.nanoTime();
     List<Long> judged = new ArrayList<>();
@@ -84,7 +96,7 @@ final class Errands {
       }
     }
     judged.sort(null);
-    return judged.size() < FEWEST ? 0 : Math.max(1, judged.get((judged.size() - 1) / 2));
+    return judged;
   }
 
   private void beginWithin(long longestPauseNanos) {

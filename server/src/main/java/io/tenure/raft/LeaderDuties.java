@@ -80,7 +80,7 @@ final class LeaderDuties {
     this.electedNanos = nowNanos;
     this.electedAtIndex = engine.raft.log().end().index();
     this.peers = new PeerAnswers(self, term, engine.lastApplied(), nowNanos);
-    this.lag = new LeadersLag(nowNanos);
+    this.lag = new LeadersLag(electedAtIndex, nowNanos);
     this.checkQuorum = new CheckQuorum(self.node(), engine.electionNanos, nowNanos);
     this.silence = new SilentVoters(nowNanos);
     this.shrinkAfterNanos = engine.context.shared().settings().shrinkAfter().toNanos();
@@ -107,7 +107,7 @@ final class LeaderDuties {
   void heard(ReplicaId peer, Answer answer, long nowNanos) {
     peers.heard(peer, answer, nowNanos);
     silence.heard(peer);
-    // On a very slow node, the answer would be stale by the next tick.
+    // On a very slow node, the next tick may be long in coming.
     makeWayIfSlow(nowNanos);
   }
 
@@ -120,7 +120,7 @@ final class LeaderDuties {
   }
 
   /**
-   * Returns the nodes to probe. When all is as it should be, there are none.
+   * Returns the nodes to probe. When all is calm and as it should be, there are none.
    *
    * @param heardRevision the newest revision of the map that any peer has reported since this start
    */
@@ -134,6 +134,9 @@ final class LeaderDuties {
         engine.lastApplied(),
         engine.context.runner().messageWaitNanos(),
         nowNanos);
+    if (lag.callsForErrands()) {
+      engine.errands.keepRunning();
+    }
     silence.tick(peersAmong(own.voters()), nowNanos);
     if (own.voters().stream().noneMatch(it -> orderlyStop.isStopping(it, nowNanos))) {
       beforeStopNanos = nowNanos;
@@ -168,7 +171,7 @@ final class LeaderDuties {
       if (isReplaying) {
         makeWayForQuicker(placement, own, nowNanos);
       } else if (!voters.isEmpty() && aim == null) {
-        if (lag.isBehind()) {
+        if (lag.hasLongBeenBehind()) {
           relievers = placement.wantedVoters().stream().filter(voters::contains).toList();
           makeWayIfSlow(nowNanos);
         }
@@ -183,7 +186,7 @@ final class LeaderDuties {
         !silence.silentFor(Math.min(shrinkAfterNanos / 2, MISSED_AFTER_NANOS)).isEmpty();
     if (stuck
         || isReplaying
-        || lag.isBehind()
+        || lag.callsForErrands()
         || !asMapped
         || missesAVoter
         || engine.context.cannotSave()
@@ -251,11 +254,14 @@ final class LeaderDuties {
     if (relievers.isEmpty() || engine.term() != term || nowNanos - slowUntriedFromNanos < 0) {
       return;
     }
-    long errandNanos = engine.errands.measure();
+    long errandNanos = engine.errands.usualNanos();
     Optional<ReplicaId> heir = peers.firstFarQuicker(errandNanos, relievers, nowNanos);
-    LOG.info("DEBUG group {} errand {} heir {}", engine.context.group(), errandNanos / 1000000, heir);
     if (heir.isPresent() && handOver(heir.get(), "it is too slow to keep up", nowNanos)) {
-      engine.context.shared().probation().begin(errandNanos, nowNanos);
+      engine
+          .context
+          .shared()
+          .probation()
+          .begin(errandNanos, peers.errandNanosOf(heir.get()), nowNanos);
       slowUntriedFromNanos = nowNanos + 2 * engine.electionNanos;
     }
   }

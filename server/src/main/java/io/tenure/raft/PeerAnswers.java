@@ -13,6 +13,9 @@ final class PeerAnswers {
   private static final long FRESH_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long STEADY_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** A slow leader reads its answers late. */
+  private static final long FRESH_WHILE_SLOW_NANOS = Duration.ofSeconds(3).toNanos();
+
   /** A replica that has been away briefly catches up and proves steady within this time. */
   private static final long RETURN_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -75,6 +78,11 @@ final class PeerAnswers {
         .findFirst();
   }
 
+  /** For a peer that has answered. */
+  long errandNanosOf(ReplicaId peer) {
+    return peers.get(peer).answer.getErrandNanos();
+  }
+
   /** The first of the candidates that is fit, and whose {@link Errands} take far less than this. */
   Optional<ReplicaId> firstFarQuicker(long errandNanos, List<ReplicaId> candidates, long nowNanos) {
     Predicate<Peer> isFarQuicker =
@@ -82,7 +90,11 @@ final class PeerAnswers {
             it.answer.getErrandNanos() > 0
                 && Errands.isFarSlower(errandNanos, it.answer.getErrandNanos());
     return candidates.stream()
-        .filter(peer -> fresh(peer, nowNanos).filter(isFarQuicker.and(Peer::fit)).isPresent())
+        .filter(
+            peer ->
+                heardWithin(FRESH_WHILE_SLOW_NANOS, peer, nowNanos)
+                    .filter(isFarQuicker.and(Peer::fit))
+                    .isPresent())
         .findFirst();
   }
 
@@ -166,7 +178,10 @@ final class PeerAnswers {
   }
 
   private Optional<Peer> fresh(ReplicaId peer, long nowNanos) {
-    return Optional.ofNullable(peers.get(peer))
-        .filter(it -> nowNanos - it.heardNanos < FRESH_NANOS);
+    return heardWithin(FRESH_NANOS, peer, nowNanos);
+  }
+
+  private Optional<Peer> heardWithin(long nanos, ReplicaId peer, long nowNanos) {
+    return Optional.ofNullable(peers.get(peer)).filter(it -> nowNanos - it.heardNanos < nanos);
   }
 }

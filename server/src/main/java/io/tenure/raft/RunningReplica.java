@@ -366,7 +366,7 @@ final class RunningReplica {
             .setPlacementRevision(placement.get().revision())
             .setNewestRevision(Math.max(placement.get().revision(), heardRevision))
             .setProbeRevision(probe.getPlacementRevision())
-            .setErrandNanos(Math.max(engine.errands.measure(), probation.slowErrandNanos()))
+            .setErrandNanos(Math.max(engine.errands.worstNanos(), probation.slowErrandNanos()))
             .setIsOnProbation(probation.isOn());
     if (!gate.mayStand()) {
       answer

@@ -33,7 +33,7 @@ final class Words {
                   ? (call.getHasEntries() ? "check at " : "probe at ") + at
                   : "append " + of(checked.entries());
           case HEARTBEAT -> "heartbeat at " + at + ", committed " + call.getCommittedIndex();
-          case STAND_NOW -> "stand now";
+          case STAND_NOW -> call.hasPrevious() ? "stand now if you have " + at : "stand now";
           default -> nameOf(call.getKind()) + " for " + at;
         };
     return "term " + call.getTerm() + ", " + what + (call.getFromPartialVoter() ? ", partial" : "");
