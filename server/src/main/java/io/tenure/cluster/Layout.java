@@ -1,5 +1,6 @@
 package io.tenure.cluster;
 
+import java.util.Arrays;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
@@ -47,6 +48,10 @@ public final class Layout {
   private final Map<String, List<Group>> openShards = new TreeMap<>();
   private final Map<Integer, Group> retiredShards = new HashMap<>();
   private final ShareRoutes shareRoutes;
+
+  /** In order. A host asks for every call. */
+  private final int[] shardIds;
+
   private final List<Group> partitions = new ArrayList<>();
   private final Map<Integer, Crew> crews = new ConcurrentHashMap<>();
   private final Map<GroupFromRegion, List<String>> replicaOrders = new ConcurrentHashMap<>();
@@ -69,6 +74,7 @@ public final class Layout {
         openShards.computeIfAbsent(group.getHome(), _ -> new ArrayList<>()).add(group);
       }
     }
+    this.shardIds = groups.values().stream().filter(group -> group.getKind() == Group.Kind.SHARD).mapToInt(Group::getId).sorted().toArray();
     for (Group retired : map.getRetiredShardsList()) {
       retiredShards.put(retired.getId(), retired);
       // A retired shard stays a home if it ever was one, so edges still guess old names right.
@@ -140,7 +146,7 @@ public final class Layout {
   }
 
   public boolean isShard(int id) {
-    return group(id).getKind() == Group.Kind.SHARD;
+    return Arrays.binarySearch(shardIds, id) >= 0;
   }
 
   public boolean hasRetired(int shard) {

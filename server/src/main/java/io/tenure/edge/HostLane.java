@@ -109,6 +109,13 @@ public final class HostLane implements CallRouter, Receiver {
   }
 
   @Override
+  public void receiveAll(Address from, List<Message> messages) {
+    if (lane != null) {
+      lane.receiveAll(from, messages);
+    }
+  }
+
+  @Override
   public void linkLost(String node) {
     if (lane != null) {
       lane.linkLost(node);

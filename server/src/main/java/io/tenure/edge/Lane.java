@@ -1,5 +1,6 @@
 package io.tenure.edge;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.cluster.Context;
@@ -226,9 +227,24 @@ public final class Lane implements Receiver {
 
   @Override
   public void receive(Address from, Message message) {
+    receiveAll(from, List.of(message));
+  }
+
+  @Override
+  public void receiveAll(Address from, List<Message> messages) {
     isolation.heardFrom(from.node());
+    hosts.expect(messages);
+    for (int i = 0; i < messages.size(); i++) {
+      if (messages.get(i) instanceof Reply reply) {
+        hosts.replied(from.node(), reply);
+      } else {
+        take(from, messages.get(i));
+      }
+    }
+  }
+
+  private void take(Address from, Message message) {
     switch (message) {
-      case Reply reply -> hosts.receive(from.node(), reply);
       case Answer answer -> groupClient.answered(answer);
       case Leader leader -> {
         groupClient.heardOf(leader);

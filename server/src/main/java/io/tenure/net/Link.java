@@ -171,8 +171,10 @@ final class Link {
   private static int takeDueFrames(Queue<Queued> queue, long dueNanos, ByteBuf out) {
     int limit = out.readableBytes() + WRITE_BYTES;
     int count = 0;
-    for (; out.readableBytes() < limit && waitNanos(queue, dueNanos) <= 0; count++) {
-      queue.remove().frame().writeTo(out);
+    while (out.readableBytes() < limit && waitNanos(queue, dueNanos) <= 0) {
+      Frame frame = queue.remove().frame();
+      frame.writeTo(out);
+      count += frame.messages().size();
     }
     return count;
   }

@@ -1,5 +1,6 @@
 package io.tenure.net;
 
+import com.google.protobuf.Message;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
@@ -16,7 +17,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 
 /**
  * Holds the peer on one connection to its certificate. Its hello must describe the node that the
- * certificate names, so every receiver can trust a sender's id. After that each frame must pass the
+ * certificate names, so every receiver can trust a sender's id. After that each message must pass the
  * {@link MessageRules}, or it is dropped.
  *
  * <p>TLS checks a certificate only as a connection opens, and links stay open for months. So {@link
@@ -55,11 +56,26 @@ final class PeerAuthorizer extends ChannelInboundHandlerAdapter {
       peer = authenticate(frame);
       onAuthenticated.run();
       context.fireChannelRead(frame);
-    } else if (MessageRules.permits(peer, frame.message())) {
+    } else if (permitsAll(frame.messages())) {
       context.fireChannelRead(frame);
     } else {
-      refusals.messageRefused(peer, frame.message());
+      for (Message each : frame.messages()) {
+        if (MessageRules.permits(peer, each)) {
+          context.fireChannelRead(new Frame(frame.to(), frame.from(), each));
+        } else {
+          refusals.messageRefused(peer, each);
+        }
+      }
     }
+  }
+
+  private boolean permitsAll(List<Message> messages) {
+    for (int i = 0; i < messages.size(); i++) {
+      if (!MessageRules.permits(peer, messages.get(i))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private NodeIdentity authenticate(Frame first) throws SSLPeerUnverifiedException {

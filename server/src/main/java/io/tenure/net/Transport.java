@@ -181,11 +181,17 @@ public final class Transport {
 
       @Override
       public void sendAll(Address to, List<Message> messages) {
-        Receiver local = to.node().equals(self.getId()) ? receivers.get(to.mailbox()) : null;
-        if (local == null) {
-          Outbox.super.sendAll(to, messages);
-        } else if (!isSilent) {
-          local.receiveAll(from, messages);
+        if (isSilent) {
+          return;
+        }
+        if (!to.node().equals(self.getId())) {
+          Frame.pack(
+              to.mailbox(),
+              from.mailbox(),
+              messages,
+              frame -> linkTo(to.node(), TrafficClass.of(frame.message())).send(frame));
+        } else if (receivers.containsKey(to.mailbox())) {
+          receivers.get(to.mailbox()).receiveAll(from, messages);
         }
       }
 
@@ -416,8 +422,13 @@ public final class Transport {
 
   void deliver(Address from, Frame frame) {
     Receiver receiver = receivers.get(frame.to());
-    if (receiver != null && !isSilent) {
+    if (receiver == null || isSilent) {
+      return;
+    }
+    if (frame.messages().size() == 1) {
       receiver.receive(from, frame.message());
+    } else {
+      receiver.receiveAll(from, frame.messages());
     }
   }
 

@@ -46,6 +46,10 @@ public final class Call extends FlatMessage {
   private final long subscription;
   private final long number;
   private final CallBody body;
+
+  /** The body's size, since the body has mostly left the processor's cache when the call ends. */
+  private final int bodyBytes;
+
   private final CallFields rare;
 
   private Call(Builder from, CallBody body, CallFields rare) {
@@ -60,6 +64,7 @@ public final class Call extends FlatMessage {
     subscription = from.subscription;
     number = from.number;
     this.body = body;
+    this.bodyBytes = body.size();
     this.rare = rare;
   }
 
@@ -128,12 +133,12 @@ public final class Call extends FlatMessage {
 
   @Override
   public int recordBytes() {
-    return FIXED_BYTES + body.size() + (isPlain() ? 0 : rare.getSerializedSize());
+    return FIXED_BYTES + bodyBytes + (isPlain() ? 0 : rare.getSerializedSize());
   }
 
   @Override
   public int heapBytes() {
-    return OVERHEAD_BYTES + body.size();
+    return OVERHEAD_BYTES + bodyBytes;
   }
 
   @Override

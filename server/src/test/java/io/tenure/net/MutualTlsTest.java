@@ -1,5 +1,9 @@
 package io.tenure.net;
 
+import io.tenure.wire.ObjectOrigin;
+import io.tenure.wire.Events;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Call;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -76,6 +80,19 @@ class MutualTlsTest {
 
       assertThat(received.take()).isEqualTo(HARMLESS);
       assertThat(target.tally.refusedMessages).hasValue(2);
+    }
+  }
+
+  @Test
+  void anEdgeHidesAHostsMessagesAmongItsCalls_onlyItsOwnArrive() throws Exception {
+    Call own = Call.newBuilder().setId(1).build();
+    Call ofObject = own.toBuilder().setMethod("m").setOrigin(ObjectOrigin.newBuilder()).build();
+    try (RawPeer peer = connect(issue(authority, edge, DAY))) {
+      peer.greetAs(edge).send(own, ofObject, Reply.getDefaultInstance(), Events.getDefaultInstance(), own);
+      peer.send(HARMLESS);
+
+      assertThat(List.of(received.take(), received.take(), received.take())).containsExactly(own, own, HARMLESS);
+      assertThat(target.tally.refusedMessages).hasValue(3);
     }
   }
 

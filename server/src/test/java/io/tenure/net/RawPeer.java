@@ -1,5 +1,6 @@
 package io.tenure.net;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.protobuf.Message;
@@ -62,9 +63,10 @@ final class RawPeer implements AutoCloseable {
     return send(Hello.newBuilder().setStartedMillis(1).setNode(node).setPreface(preface).build());
   }
 
-  RawPeer send(Message message) {
+  /** Calls, replies and events go in one envelope. */
+  RawPeer send(Message... messages) {
     ByteBuf out = Unpooled.buffer();
-    new Frame(mailbox.mailbox(), 0, message).writeTo(out);
+    Frame.pack(mailbox.mailbox(), 0, List.of(messages), frame -> frame.writeTo(out));
     try {
       socket.getOutputStream().write(ByteBufUtil.getBytes(out));
     } catch (IOException _) {

@@ -344,6 +344,11 @@ final class SocketCalls {
     }
 
     @Override
+    protected int touch() {
+      return super.touch() + seat.openCalls + waitingMembers + feed.size() + (to.isGone() ? 1 : 0);
+    }
+
+    @Override
     protected boolean mayWrite() {
       return !isPlainRead;
     }

@@ -12,7 +12,7 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 
-/** Counts a lane's calls. What every call adds reaches the registry once for each pass. */
+/** Counts a lane's calls. The counts reach the registry once for each pass, and the waits at each tick. */
 final class CallMeters {
   private static final int MOST_GATHERED_WAITS = 256;
 
@@ -26,7 +26,7 @@ final class CallMeters {
   private int gatheredSuccesses;
 
   CallMeters(Context context) {
-    flush = new EndOfPass(context.loop(), this::flush);
+    flush = new EndOfPass(context.loop(), this::flushCounts);
     taken = context.meters().counter("tenure.edge.calls");
     waits =
         Timer.builder("tenure.edge.wait")
@@ -45,17 +45,17 @@ final class CallMeters {
   void answered(Code code, long waitNanos) {
     if (code == Code.OK) {
       gatheredSuccesses++;
+      flush.request();
     } else {
       answers.get(code).increment();
     }
     gatheredWaitNanos[gatheredWaits++] = waitNanos;
     if (gatheredWaits == MOST_GATHERED_WAITS) {
-      flush();
+      flushWaits();
     }
-    flush.request();
   }
 
-  private void flush() {
+  private void flushCounts() {
     if (gatheredCalls > 0) {
       taken.increment(gatheredCalls);
       gatheredCalls = 0;
@@ -64,6 +64,9 @@ final class CallMeters {
       answers.get(Code.OK).increment(gatheredSuccesses);
       gatheredSuccesses = 0;
     }
+  }
+
+  void flushWaits() {
     while (gatheredWaits > 0) {
       waits.record(gatheredWaitNanos[--gatheredWaits], NANOSECONDS);
     }

@@ -29,6 +29,11 @@ public final class ClientCall extends RoutedCall {
   }
 
   @Override
+  protected int touch() {
+    return super.touch() + route.shard() + (to.isGone() ? 1 : 0);
+  }
+
+  @Override
   protected void sendFor(List<PendingCall> others) {
     sharers = others;
     start();

@@ -65,6 +65,12 @@ public final class Hosts {
   private final int clockId;
   private int budget = MAX_BUDGET;
 
+  /** A host's messages come together. It may be null. */
+  private Peer lastHeard;
+
+  @SuppressWarnings("UnusedVariable") // Writing it keeps the compiler from dropping the touches.
+  private int touched;
+
   public Hosts(Context context, Rosters rosters) {
     this.context = context;
     this.loop = context.loop();
@@ -160,15 +166,17 @@ public final class Hosts {
 
   /** Whatever a host says shows that it is alive. */
   private Peer heardFrom(String host) {
-    Peer peer = peerOf(host);
-    peer.pulse.heard(loop.passNanos());
-    return peer;
+    if (lastHeard == null || !lastHeard.host.equals(host)) {
+      lastHeard = peerOf(host);
+    }
+    lastHeard.pulse.heard(loop.passNanos());
+    return lastHeard;
   }
 
+  /** For any message but a reply. */
   public void receive(String host, Message message) {
     Peer peer = heardFrom(host);
     switch (message) {
-      case Reply reply -> replied(peer, reply);
       case Events events -> {
         Subscription subscription = peer.subscriptions.get(events.getSubscription());
         if (subscription != null) {
@@ -203,7 +211,21 @@ public final class Hosts {
     return call != null && peer.equals(call.peer) ? call : null;
   }
 
-  private void replied(Peer peer, Reply reply) {
+  /**
+   * The calls that these answer have mostly left the processor's cache while they waited. Touching
+   * them all first lets their fetches from memory overlap.
+   */
+  public void expect(List<Message> coming) {
+    int sum = 0;
+    for (int i = 0; coming.size() > 1 && i < coming.size(); i++) {
+      PendingCall call = coming.get(i) instanceof Reply reply ? attempts.get(reply.getId()) : null;
+      sum += call == null ? 0 : call.touch();
+    }
+    touched = sum;
+  }
+
+  public void replied(String host, Reply reply) {
+    Peer peer = heardFrom(host);
     peer.pulse.saidStopping(reply.getHostIsStopping());
     PendingCall call = attemptWith(peer, reply.getId());
     if (call != null) {
@@ -282,6 +304,7 @@ public final class Hosts {
       boolean hasLeft = context.layout().node(peer.host).isEmpty();
       if (hasLeft && peer.attempts == 0 && peer.subscriptions.isEmpty()) {
         peers.remove(peer.host);
+        lastHeard = null;
       }
     }
   }

@@ -111,5 +111,6 @@ public final class OpenCalls {
       }
     }
     open.trim();
+    meters.flushWaits();
   }
 }

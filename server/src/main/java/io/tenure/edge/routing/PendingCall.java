@@ -83,6 +83,11 @@ public abstract class PendingCall {
     return false;
   }
 
+  /** Reads what answering it will need, so that the processor fetches that. The sum means nothing. */
+  protected int touch() {
+    return heldBytes + lastShard;
+  }
+
   public final boolean isFinished() {
     return finished;
   }
