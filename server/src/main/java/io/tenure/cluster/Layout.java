@@ -1,6 +1,5 @@
 package io.tenure.cluster;
 
-import java.util.Arrays;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
@@ -18,6 +17,7 @@ import io.tenure.wire.ShareTables;
 import io.tenure.wire.Shares;
 import io.tenure.wire.Timeouts;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -74,7 +74,12 @@ public final class Layout {
         openShards.computeIfAbsent(group.getHome(), _ -> new ArrayList<>()).add(group);
       }
     }
-    this.shardIds = groups.values().stream().filter(group -> group.getKind() == Group.Kind.SHARD).mapToInt(Group::getId).sorted().toArray();
+    this.shardIds =
+        groups.values().stream()
+            .filter(group -> group.getKind() == Group.Kind.SHARD)
+            .mapToInt(Group::getId)
+            .sorted()
+            .toArray();
     for (Group retired : map.getRetiredShardsList()) {
       retiredShards.put(retired.getId(), retired);
       // A retired shard stays a home if it ever was one, so edges still guess old names right.

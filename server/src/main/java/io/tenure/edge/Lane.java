@@ -1,6 +1,5 @@
 package io.tenure.edge;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.cluster.Context;
@@ -36,6 +35,7 @@ import io.tenure.wire.Roster;
 import io.tenure.wire.Suspended;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;

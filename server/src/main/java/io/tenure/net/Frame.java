@@ -27,16 +27,18 @@ import java.util.function.Consumer;
  * Messages between two mailboxes. On the wire: the body's length (4 bytes), its kind (1), the two
  * mailboxes (4 each), and the body.
  *
- * <p>Most frames have one message. The calls, replies and events of one pass share a frame, which is
- * then an <em>envelope</em>. Its body has, for each of them, a length (4 bytes, little-endian), a
- * kind (1) and the message.
+ * <p>Most frames have one message. The calls, replies and events of one pass share a frame, which
+ * is then an <em>envelope</em>. Its body has, for each of them, a length (4 bytes, little-endian),
+ * a kind (1) and the message.
  *
  * @param size its length on the wire
  */
 record Frame(int to, int from, List<Message> messages, int size) {
   static final int MAX_BODY_BYTES = 64 << 20;
 
-  /** An envelope holds no more, so decoding one takes no more heap than decoding a small message. */
+  /**
+   * An envelope holds no more, so decoding one takes no more heap than decoding a small message.
+   */
   static final int MOST_ENCLOSED = 256;
 
   static final int MAX_ENVELOPE_BYTES = 256 << 10;
@@ -74,7 +76,9 @@ record Frame(int to, int from, List<Message> messages, int size) {
     while (first < messages.size()) {
       int end = first;
       int bodyBytes = 0;
-      while (end < messages.size() && end - first < MOST_ENCLOSED && enclosedKindOf(messages.get(end)) != 0) {
+      while (end < messages.size()
+          && end - first < MOST_ENCLOSED
+          && enclosedKindOf(messages.get(end)) != 0) {
         int bytes = ENCLOSED_HEADER_BYTES + bytesOf(messages.get(end));
         if (bytes > MAX_ENVELOPE_BYTES - bodyBytes) {
           break;
@@ -86,7 +90,8 @@ record Frame(int to, int from, List<Message> messages, int size) {
         packed.accept(new Frame(to, from, messages.get(first++)));
       } else {
         // A copy of a part, since a view would keep the other messages in memory, uncounted.
-        List<Message> enclosed = end - first == messages.size() ? messages : List.copyOf(messages.subList(first, end));
+        List<Message> enclosed =
+            end - first == messages.size() ? messages : List.copyOf(messages.subList(first, end));
         packed.accept(new Frame(to, from, enclosed, HEADER_BYTES + bodyBytes));
         first = end;
       }

@@ -17,8 +17,8 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 
 /**
  * Holds the peer on one connection to its certificate. Its hello must describe the node that the
- * certificate names, so every receiver can trust a sender's id. After that each message must pass the
- * {@link MessageRules}, or it is dropped.
+ * certificate names, so every receiver can trust a sender's id. After that each message must pass
+ * the {@link MessageRules}, or it is dropped.
  *
  * <p>TLS checks a certificate only as a connection opens, and links stay open for months. So {@link
  * #review} checks it again when it expires, and whenever this node's own credentials change.

@@ -25,8 +25,12 @@ class EnvelopeTest {
 
   @Test
   void callsRepliesAndEvents_shareFrames_andAllKeepTheirOrder() {
-    Reply large = Reply.newBuilder().setValue(ByteString.copyFrom(new byte[Frame.MAX_ENVELOPE_BYTES])).build();
-    List<Message> sent = List.of(CALL, REPLY, EVENTS, Ping.getDefaultInstance(), CALL, large, REPLY, CALL);
+    Reply large =
+        Reply.newBuilder()
+            .setValue(ByteString.copyFrom(new byte[Frame.MAX_ENVELOPE_BYTES]))
+            .build();
+    List<Message> sent =
+        List.of(CALL, REPLY, EVENTS, Ping.getDefaultInstance(), CALL, large, REPLY, CALL);
 
     List<Frame> arrived = overLink(sent);
 
@@ -38,15 +42,21 @@ class EnvelopeTest {
   void moreThanAnEnvelopeHolds_goInSeveral() {
     List<Message> sent = Collections.nCopies(Frame.MOST_ENCLOSED + 2, CALL);
 
-    assertThat(overLink(sent)).map(frame -> frame.messages().size()).containsExactly(Frame.MOST_ENCLOSED, 2);
+    assertThat(overLink(sent))
+        .map(frame -> frame.messages().size())
+        .containsExactly(Frame.MOST_ENCLOSED, 2);
   }
 
-  /** A link takes an envelope for what its first message is, so nothing else may hide behind that. */
+  /**
+   * A link takes an envelope for what its first message is, so nothing else may hide behind that.
+   */
   @Test
   void anEnvelopeHoldsAnotherKind_itIsRefused() {
     assertThat(read(emptyMessages(FrameKinds.EVENTS_FIELD_NUMBER, 2)).messages()).hasSize(2);
-    for (int kind : List.of(FrameKinds.PING_FIELD_NUMBER, FrameKinds.DISMISSAL_FIELD_NUMBER, Frame.ENVELOPE)) {
-      assertRefused(emptyMessages(FrameKinds.EVENTS_FIELD_NUMBER, 2).writeBytes(emptyMessages(kind, 1)));
+    for (int kind :
+        List.of(FrameKinds.PING_FIELD_NUMBER, FrameKinds.DISMISSAL_FIELD_NUMBER, Frame.ENVELOPE)) {
+      assertRefused(
+          emptyMessages(FrameKinds.EVENTS_FIELD_NUMBER, 2).writeBytes(emptyMessages(kind, 1)));
     }
   }
 

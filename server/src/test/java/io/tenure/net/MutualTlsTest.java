@@ -1,9 +1,5 @@
 package io.tenure.net;
 
-import io.tenure.wire.ObjectOrigin;
-import io.tenure.wire.Events;
-import io.tenure.wire.Reply;
-import io.tenure.wire.Call;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,11 +14,15 @@ import io.tenure.security.certificates.CertifiedKey;
 import io.tenure.security.certificates.NodeIdentity;
 import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Call;
 import io.tenure.wire.Death;
 import io.tenure.wire.Deaths;
 import io.tenure.wire.Echo;
+import io.tenure.wire.Events;
 import io.tenure.wire.NodeInfo;
+import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.RaftMessage;
+import io.tenure.wire.Reply;
 import io.tenure.wire.Role;
 import io.tenure.wire.WitnessOrders;
 import java.io.IOException;
@@ -88,10 +88,12 @@ class MutualTlsTest {
     Call own = Call.newBuilder().setId(1).build();
     Call ofObject = own.toBuilder().setMethod("m").setOrigin(ObjectOrigin.newBuilder()).build();
     try (RawPeer peer = connect(issue(authority, edge, DAY))) {
-      peer.greetAs(edge).send(own, ofObject, Reply.getDefaultInstance(), Events.getDefaultInstance(), own);
+      peer.greetAs(edge)
+          .send(own, ofObject, Reply.getDefaultInstance(), Events.getDefaultInstance(), own);
       peer.send(HARMLESS);
 
-      assertThat(List.of(received.take(), received.take(), received.take())).containsExactly(own, own, HARMLESS);
+      assertThat(List.of(received.take(), received.take(), received.take()))
+          .containsExactly(own, own, HARMLESS);
       assertThat(target.tally.refusedMessages).hasValue(3);
     }
   }

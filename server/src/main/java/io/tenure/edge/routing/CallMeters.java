@@ -12,7 +12,10 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 
-/** Counts a lane's calls. The counts reach the registry once for each pass, and the waits at each tick. */
+/**
+ * Counts a lane's calls. The counts reach the registry once for each pass, and the waits at each
+ * tick.
+ */
 final class CallMeters {
   private static final int MOST_GATHERED_WAITS = 256;
 

@@ -83,7 +83,9 @@ public abstract class PendingCall {
     return false;
   }
 
-  /** Reads what answering it will need, so that the processor fetches that. The sum means nothing. */
+  /**
+   * Reads what answering it will need, so that the processor fetches that. The sum means nothing.
+   */
   protected int touch() {
     return heldBytes + lastShard;
   }
