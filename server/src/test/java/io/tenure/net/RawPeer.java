@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
+import java.util.List;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -62,9 +63,10 @@ final class RawPeer implements AutoCloseable {
     return send(Hello.newBuilder().setStartedMillis(1).setNode(node).setPreface(preface).build());
   }
 
-  RawPeer send(Message message) {
+  /** Calls, replies and events go in one envelope. */
+  RawPeer send(Message... messages) {
     ByteBuf out = Unpooled.buffer();
-    new Frame(mailbox.mailbox(), 0, message).writeTo(out);
+    Frame.pack(mailbox.mailbox(), 0, List.of(messages), frame -> frame.writeTo(out));
     try {
       socket.getOutputStream().write(ByteBufUtil.getBytes(out));
     } catch (IOException _) {
