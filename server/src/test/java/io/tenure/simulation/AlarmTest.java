@@ -93,13 +93,12 @@ class AlarmTest {
   void objectIsDormant_itIsWokenOnTime() {
     long at = set(X, "wake", 200_000, 0);
     Counter claims = bench.cluster.meters.counter("tenure.host.claims");
-    // The shard puts the first claim off until the directory has confirmed the name's home.
-    assertThat(claims.count()).isEqualTo(2);
+    assertThat(claims.count()).isEqualTo(1);
     world.runFor(199_000);
-    assertThat(claims.count()).isEqualTo(2);
+    assertThat(claims.count()).isEqualTo(1);
     world.runFor(5000);
 
-    assertThat(claims.count()).isEqualTo(3);
+    assertThat(claims.count()).isEqualTo(2);
     assertThat(fatesOf(bench, X).get("wake").rungMillis()).isBetween(at, at + 1000);
   }
 
