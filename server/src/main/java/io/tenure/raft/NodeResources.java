@@ -3,6 +3,7 @@ package io.tenure.raft;
 import io.tenure.flow.ByteBudget;
 import io.tenure.kv.Rocks;
 import io.tenure.loop.Loop;
+import io.tenure.loop.LoopPool;
 import io.tenure.raft.log.NodeLog;
 import io.tenure.raft.snapshot.CheckpointSender;
 import io.tenure.wire.Address;
@@ -27,6 +28,7 @@ public record NodeResources(
     Outbox outbox,
     Rocks rocks,
     Loop raftLoop,
+    LoopPool machineLoops,
     ExecutorService background,
     NodeLog log,
     CheckpointSender checkpointSender,
@@ -35,4 +37,5 @@ public record NodeResources(
     ByteBudget inboxBudget,
     LogMemory memory,
     WriteCheck writeCheck,
+    Probation probation,
     AtomicBoolean stopping) {}

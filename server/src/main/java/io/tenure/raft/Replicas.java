@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import io.tenure.group.Machine;
 import io.tenure.kv.Rocks;
 import io.tenure.loop.Loop;
+import io.tenure.loop.LoopPool;
 import io.tenure.raft.log.NodeLog;
 import io.tenure.raft.snapshot.CheckpointSender;
 import io.tenure.wire.Address;
@@ -79,6 +80,7 @@ public final class Replicas implements Receiver, AutoCloseable {
             outboxes.apply(Address.raft(node)),
             new Rocks(settings.folder(), settings.cacheBytes()),
             raftLoop,
+            new LoopPool(node + "-machine", Runtime.getRuntime().availableProcessors()),
             background,
             new NodeLog(node, settings.folder(), raftLoop::execute, background),
             new CheckpointSender(node),
@@ -87,6 +89,7 @@ public final class Replicas implements Receiver, AutoCloseable {
             Inbox.newBudget(Runtime.getRuntime().maxMemory()),
             LogMemory.of(Runtime.getRuntime().maxMemory()),
             new WriteCheck(settings.folder()),
+            new Probation(),
             new AtomicBoolean());
     folders = new ReplicaFolders(settings.folder());
     folders.list().forEach(this::noteOnDisk);
