@@ -10,6 +10,7 @@ import io.tenure.host.calls.KeptAnswers;
 import io.tenure.host.code.CodeSource;
 import io.tenure.host.lease.ClaimPolicy;
 import io.tenure.host.lease.IdleRelease;
+import io.tenure.host.lease.ReturningLoad;
 import io.tenure.host.lease.Starvation;
 import io.tenure.host.object.Activation;
 import io.tenure.host.object.Activations;
@@ -244,7 +245,15 @@ public final class Host implements Receiver {
         shared.claimPolicy().declines()
             || shared.claimPolicy().starvation() != Starvation.State.WELL
             || admission.isStopping();
-    return Ping.newBuilder().setIsUnfit(isUnfit).setIsFull(shared.isFull()).build();
+    Ping.Builder answer = Ping.newBuilder().setIsUnfit(isUnfit).setIsFull(shared.isFull());
+    residences.forEach(
+        (shard, it) -> {
+          if (it.mayHaveStrays()
+              && traffic.getOrDefault(shard, 0) >= ReturningLoad.NOTABLE_CALLS_PER_SECOND) {
+            answer.addBusyShardsWithStrays(shard);
+          }
+        });
+    return answer.build();
   }
 
   /** Whether it has lacked the cluster's code for a while. Call it on the host's loop. */

@@ -20,6 +20,7 @@ import io.tenure.edge.http.HttpServer;
 import io.tenure.edge.http.NodeControls;
 import io.tenure.edge.http.OriginPolicy;
 import io.tenure.edge.yjs.YjsProtocol;
+import io.tenure.host.lease.ReturningLoad;
 import io.tenure.net.NettyLoop;
 import io.tenure.net.Sockets;
 import io.tenure.net.Transport;
@@ -31,6 +32,7 @@ import io.tenure.telemetry.JsonLogs;
 import io.tenure.telemetry.MetricCatalog;
 import io.tenure.telemetry.TraceExport;
 import io.tenure.telemetry.Tracing;
+import io.tenure.wire.Address;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
 import io.tenure.yjs.YjsType;
@@ -78,6 +80,7 @@ final class Node implements NodeControls {
   private volatile Optional<BackupRelay> backupRelay = Optional.empty();
   private volatile Optional<DeployRelay> deployRelay = Optional.empty();
   private volatile Optional<FoundingControls> founding = Optional.empty();
+  private volatile Optional<ReturningLoad> returningLoad = Optional.empty();
   private volatile boolean isStopping;
 
   Node(NodeOptions options, boolean ownsProcess) {
@@ -184,6 +187,11 @@ final class Node implements NodeControls {
     NettyLoop.of(sockets.links).every(CATCH_UP_INTERVAL, this::watchCatchUp);
     host.ifPresent(role -> role.watchWarmUp(warmUp::isCold));
     host.ifPresent(role -> role.watchForStarvation(wiring, NettyLoop.of(sockets.links)));
+    if (host.isPresent() && options.warmsUp) {
+      Address address = Address.returningLoad(options.id);
+      returningLoad =
+          Optional.of(wiring.start(address, NettyLoop.of(sockets.links), ReturningLoad::new));
+    }
     warmUp.start(this::areReplicasStarting, this::callsSoFar);
     log.info("{} runs in region {} as {}", options.id, options.region, wiring.self.getRolesList());
     // A removed edge may still have clients. A twin must not say another word.
@@ -212,7 +220,10 @@ final class Node implements NodeControls {
 
   @Override
   public List<String> obstacles() {
-    return isDraining() ? List.of(DRAINING) : troubles();
+    List<String> obstacles = isDraining() ? List.of(DRAINING) : troubles();
+    return obstacles.isEmpty() && returningLoad.filter(ReturningLoad::isUnderWay).isPresent()
+        ? List.of("other hosts are still handing this node's objects back")
+        : obstacles;
   }
 
   @Override

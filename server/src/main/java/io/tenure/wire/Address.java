@@ -10,6 +10,7 @@ public record Address(String node, int mailbox) {
   private static final int CODE = 10;
   private static final int DEPLOY_RELAY = 11;
   private static final int BACKUP_RELAY = 12;
+  private static final int RETURNING_LOAD = 13;
   private static final int DEATH_NEWS = 14;
   private static final int STARVATION = 15;
   private static final int FIRST_EDGE_LANE = 16;
@@ -63,6 +64,11 @@ public record Address(String node, int mailbox) {
   /** The part of a host that asks others whether they could take its objects. */
   public static Address starvation(String node) {
     return new Address(node, STARVATION);
+  }
+
+  /** The part of a new host that asks others whether they still serve its objects. */
+  public static Address returningLoad(String node) {
+    return new Address(node, RETURNING_LOAD);
   }
 
   public static Address edgeLane(String node, int lane) {

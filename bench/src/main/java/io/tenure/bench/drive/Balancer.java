@@ -10,8 +10,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Stands in for a load balancer: an edge that refuses a connection is out until its {@code /readyz}
- * passes. Any thread may call it.
+ * Stands in for a load balancer: an edge that refuses a connection is out until its {@code
+ * /readyz/edge} passes. Any thread may call it.
  */
 final class Balancer {
   private static final Duration CHECK_EVERY = Duration.ofMillis(500);
@@ -38,7 +38,7 @@ final class Balancer {
   private static boolean isReady(URI edge) {
     try {
       var check =
-          (HttpURLConnection) edge.resolve("/readyz").toURL().openConnection(Proxy.NO_PROXY);
+          (HttpURLConnection) edge.resolve("/readyz/edge").toURL().openConnection(Proxy.NO_PROXY);
       check.setConnectTimeout((int) CHECK_EVERY.toMillis());
       check.setReadTimeout((int) CHECK_EVERY.toMillis());
       int status = check.getResponseCode();

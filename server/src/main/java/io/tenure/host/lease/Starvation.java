@@ -3,13 +3,9 @@ package io.tenure.host.lease;
 import com.google.protobuf.Message;
 import io.tenure.cluster.Context;
 import io.tenure.wire.Address;
-import io.tenure.wire.Group;
 import io.tenure.wire.Ping;
 import io.tenure.wire.Receiver;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -121,7 +117,7 @@ public final class Starvation implements Receiver {
       probe.run(this::probed);
     }
     if (isStarved || contraryProbes > 0) {
-      askOtherHosts();
+      CrewMates.pingSome(context, HOSTS_ASKED_PER_TICK);
       reconsiderStandingAside();
     }
   }
@@ -148,23 +144,6 @@ public final class Starvation implements Receiver {
       nextProbeNanos = nowNanos;
       become(State.WELL);
     }
-  }
-
-  private void askOtherHosts() {
-    String self = context.self().getId();
-    List<String> others =
-        new ArrayList<>(
-            context.layout().groups(Group.Kind.SHARD).stream()
-                .map(Group::getHostsList)
-                .filter(hosts -> hosts.contains(self))
-                .flatMap(List::stream)
-                .filter(host -> !host.equals(self))
-                .distinct()
-                .toList());
-    Collections.shuffle(others, context.random());
-    others.stream()
-        .limit(HOSTS_ASKED_PER_TICK)
-        .forEach(host -> context.outbox().send(Address.host(host), Ping.getDefaultInstance()));
   }
 
   /** A host that has become full by taking these objects is still better than this one. */

@@ -91,6 +91,10 @@ final class Rebalancer {
     needsRound = true;
   }
 
+  boolean mayHaveStrays() {
+    return needsRound || partsLeft > 0;
+  }
+
   void tick(Crew latest) {
     needsRound |= !latest.choosesLike(crew);
     crew = latest;

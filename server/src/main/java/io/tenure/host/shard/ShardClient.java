@@ -116,6 +116,11 @@ public final class ShardClient implements DeploymentFence.ShardView {
     return tenancy == null ? null : tenancy.activations;
   }
 
+  /** Whether it may be running objects that another host should own. */
+  public boolean mayHaveStrays() {
+    return tenancy != null && rebalancer.mayHaveStrays();
+  }
+
   public int activationCount() {
     return tenancy == null ? 0 : tenancy.activations.size();
   }

@@ -1,0 +1,89 @@
+package io.tenure.host.lease;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tenure.cluster.Context;
+import io.tenure.cluster.Layout;
+import io.tenure.loop.ManualLoop;
+import io.tenure.wire.Address;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Group;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Ping;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class ReturningLoadTest {
+  private static final int OWN_SHARD = 2;
+  private static final int OTHERS_SHARD = 3;
+
+  private final ManualLoop loop = new ManualLoop();
+  private final ReturningLoad load = new ReturningLoad(context());
+  private List<Integer> shardsWithStrays = List.of();
+  private int pings;
+
+  @Test
+  void standbyServesItsObjects_isUnderWayUntilThatEnds_andNeverAgain() {
+    shardsWithStrays = List.of(OWN_SHARD);
+    loop.runFor(30_000);
+    assertThat(load.isUnderWay()).isTrue();
+
+    shardsWithStrays = List.of();
+    loop.runFor(2500);
+    assertThat(load.isUnderWay()).isFalse();
+
+    shardsWithStrays = List.of(OWN_SHARD);
+    pings = 0;
+    loop.runFor(5000);
+    assertThat(load.isUnderWay()).isFalse();
+    assertThat(pings).isZero();
+  }
+
+  @Test
+  void straysAreOfAnotherRegionsShard_nothingWaits() {
+    shardsWithStrays = List.of(OTHERS_SHARD, 99);
+
+    loop.runFor(1000);
+
+    assertThat(pings).isPositive();
+    assertThat(load.isUnderWay()).isFalse();
+  }
+
+  @Test
+  void objectsNeverComeBack_theWaitEndsWithinAMinute() {
+    shardsWithStrays = List.of(OWN_SHARD);
+
+    loop.runFor(55_000);
+
+    assertThat(load.isUnderWay()).isFalse();
+  }
+
+  private void asked(Address host) {
+    pings++;
+    Ping answer = Ping.newBuilder().addAllBusyShardsWithStrays(shardsWithStrays).build();
+    loop.execute(() -> load.receive(host, answer));
+  }
+
+  private Context context() {
+    NodeInfo self = NodeInfo.newBuilder().setId("a-1").setRegion("a").build();
+    Group.Builder shard = Group.newBuilder().setKind(Group.Kind.SHARD).addWeights(1).addWeights(0);
+    var layout =
+        new Layout(
+            ClusterMap.newBuilder()
+                .addNodes(self)
+                .addNodes(NodeInfo.newBuilder().setId("b-1").setRegion("b"))
+                .addGroups(shard.clone().setId(OWN_SHARD).setHome("a").addHosts("a-1").addHosts("b-1"))
+                .addGroups(shard.clone().setId(OTHERS_SHARD).setHome("b").addHosts("b-1").addHosts("a-1"))
+                .build());
+    return new Context(
+        self,
+        Address.returningLoad("a-1"),
+        loop,
+        (to, _) -> asked(to),
+        new SplittableRandom(1),
+        () -> layout,
+        new SimpleMeterRegistry());
+  }
+}
