@@ -89,6 +89,10 @@ final class CallQueue {
         });
   }
 
+  boolean hasBacklog() {
+    return backlog != null;
+  }
+
   int pressure() {
     return backlog == null ? 0 : backlog.detector.pressure(backlog.delayNanos(waiting.size()));
   }
