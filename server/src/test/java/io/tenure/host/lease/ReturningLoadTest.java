@@ -74,8 +74,10 @@ class ReturningLoadTest {
             ClusterMap.newBuilder()
                 .addNodes(self)
                 .addNodes(NodeInfo.newBuilder().setId("b-1").setRegion("b"))
-                .addGroups(shard.clone().setId(OWN_SHARD).setHome("a").addHosts("a-1").addHosts("b-1"))
-                .addGroups(shard.clone().setId(OTHERS_SHARD).setHome("b").addHosts("b-1").addHosts("a-1"))
+                .addGroups(
+                    shard.clone().setId(OWN_SHARD).setHome("a").addHosts("a-1").addHosts("b-1"))
+                .addGroups(
+                    shard.clone().setId(OTHERS_SHARD).setHome("b").addHosts("b-1").addHosts("a-1"))
                 .build());
     return new Context(
         self,

@@ -1,0 +1,33 @@
+# A rolling restart under load
+
+## The problem
+
+A rolling restart that went by `/readyz` made writes wait 8 to 11 s. The first node cost 1.5 s. But it was ready 8 s after its start, while its objects were still with a standby and its code was not compiled.
+The standby was stopped next, so the cold node got its own objects, the standby's and two regions' clients at once. By the third stop it had every object.
+
+## Options
+
+| Option | What became of it |
+|---|---|
+| A stopping node waits for its successor to be warm | Not built. A container is killed ten seconds after the signal |
+| A cold standby declines a neighbour's objects | Not built. They would move twice, and after a restart of all nodes every failover would meet only hosts that decline |
+| Rehearse for longer before `/readyz` passes | Not built. It would slow every start, and a rehearsal runs neither Raft nor the application |
+| **`/readyz` waits until the node's load is back** | Kept, as `ReturningLoad` |
+
+Standbys already hand objects back only as fast as the receiver keeps up, and those real calls compile its code. A new host now pings the other hosts of its shards. An answer names the shards in which that host has strays and over 100 calls a second.
+While one of those is the new host's own, `/readyz` fails, for at most 50 s. `/readyz/edge` does not wait, so clients return as soon as before. Neither does a node that starts in a quiet cluster, and the restart gate is untouched.
+
+The generator's balancer used to go by `/readyz`, which would now have kept clients from a cold edge for longer. It goes by `/readyz/edge`, as the manual tells operators to.
+
+A node with four cores or more also begins its rehearsal at once. It used to wait for its replicas, and so had played for under two seconds when its clients came back.
+
+## Results
+
+`bench/rolling-restart` ran beside `peak --scale 0.12`, with three nodes on six cores of a busy machine. Each row is one run, and no request failed.
+
+| | The longest wait, s | Warm write, p99 above the floor, s | All restarted after, s |
+|---|--:|--:|--:|
+| Before | 8.3 | 4.7 | 42 |
+| With both changes | 2.4 | 1.1 | 103 |
+
+The second run also had the flat calls and turns, so not all of the gain is this change's. **The 2 s are missed** on these cores. The longest waits now come while a node hands over, and in the four seconds after its clients return to a cold edge.
