@@ -1,7 +1,5 @@
 package io.tenure.kv;
 
-import static java.util.Comparator.comparingInt;
-
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -49,10 +47,10 @@ final class BlockEnds implements AutoCloseable {
   }
 
   /**
-   * If several files may have a block under this key, it is the largest of their rows. It is empty
-   * if the file has been merged away meanwhile.
+   * The rows of all files that may have a block under this key, newest first. It is empty if the
+   * file has been merged away meanwhile.
    */
-  Optional<Row> lastRowOfBlockAt(byte[] indexKey) throws RocksDBException {
+  List<Row> lastRowsOfBlocksAt(byte[] indexKey) throws RocksDBException {
     List<Row> rows = new ArrayList<>();
     for (SstFileMetaData file : files) {
       if (Arrays.compareUnsigned(file.largestKey(), indexKey) < 0) {
@@ -63,7 +61,7 @@ final class BlockEnds implements AutoCloseable {
     }
     return rows.stream()
         .filter(row -> row.isTombstone() || mayStandFor(indexKey, row.key()))
-        .max(comparingInt(Row::valueBytes));
+        .toList();
   }
 
   /** RocksDB shortens a key by cutting it off, and raising its last byte by one. */

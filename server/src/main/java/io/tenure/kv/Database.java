@@ -14,14 +14,11 @@ import java.util.function.LongSupplier;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompactionOptions;
 import org.rocksdb.Holder;
 import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Slice;
-import org.rocksdb.SstFileMetaData;
-import org.rocksdb.Status;
 import org.rocksdb.WriteOptions;
 
 /**
@@ -32,8 +29,6 @@ import org.rocksdb.WriteOptions;
  * SortedRun} says how that is kept for the writes that need no flush.
  */
 final class Database implements AutoCloseable {
-  private static final long MERGED_FILE_BYTES = 64 << 20;
-
   private final RocksDB db;
   private final LongSupplier nanoTime;
 
@@ -124,10 +119,6 @@ final class Database implements AutoCloseable {
    * After a failure nothing more may be written until the database is opened again.
    */
   void writeToFiles(WriteBuffer buffer) {
-    if (db.getColumnFamilyMetaData().levels().getFirst().files().size() >= Rocks.MANY_FILES) {
-      write(buffer); // Merging has fallen behind, and RocksDB slows only these writes down.
-      return;
-    }
     synchronized (expiring) {
       try (var run = new SortedRun(Path.of(db.getName()))) {
         boolean hasDeleted = route(buffer, run);
@@ -180,6 +171,7 @@ final class Database implements AutoCloseable {
     var router = new Router(changes, deletions);
     buffer.replayInOrder(router);
     deletions.endRun();
+    router.noteExpiringKeys();
     return router.hasDeleted;
   }
 
@@ -224,7 +216,7 @@ final class Database implements AutoCloseable {
   }
 
   /** See {@link DeadShare}. */
-  double deadShare() {
+  DeadShare.Shares deadShares() {
     try {
       return DeadShare.of(db, () -> isClosing);
     } catch (RocksDBException e) {
@@ -262,25 +254,16 @@ final class Database implements AutoCloseable {
     }
   }
 
-  /**
-   * Merges all files of the default family, on this thread. Returns false instead if RocksDB is
-   * merging some of them itself or has just done so, or if the database is closing.
-   */
-  boolean tryToMerge() {
-    List<String> files =
-        db.getColumnFamilyMetaData().levels().stream()
-            .flatMap(level -> level.files().stream())
-            .map(SstFileMetaData::fileName)
-            .toList();
-    try (var options = new CompactionOptions()) {
-      options.setCompression(Rocks.COMPRESSION).setOutputFileSizeLimit(MERGED_FILE_BYTES);
-      db.compactFiles(options, files, db.numberLevels() - 1, 0, null);
-      return true;
+  StoredRuns runs() {
+    return new StoredRuns(db);
+  }
+
+  /** All but a few of the {@link #runs}, and much quicker to count. */
+  int runsInLevelZero() {
+    try {
+      return Integer.parseInt(db.getProperty("rocksdb.num-files-at-level0"));
     } catch (RocksDBException e) {
-      return switch (e.getStatus() == null ? Status.Code.Undefined : e.getStatus().getCode()) {
-        case Aborted, InvalidArgument, ShutdownInProgress -> false;
-        default -> throw DiskException.of(e);
-      };
+      throw DiskException.of(e);
     }
   }
 
@@ -338,6 +321,12 @@ final class Database implements AutoCloseable {
     private final DeletionRuns deletions;
     boolean hasDeleted;
 
+    // The first and the last key of the expiring rows.
+    private byte[] firstExpiring;
+    private byte[] lastBytes;
+    private int lastStart;
+    private int lastEnd;
+
     Router(FamilyChanges batch, DeletionRuns deletions) {
       this.deletions = deletions;
       this.batch = batch;
@@ -369,7 +358,18 @@ final class Database implements AutoCloseable {
     @Override
     public void putExpiring(byte[] bytes, int keyStart, int keyEnd, int valueEnd)
         throws RocksDBException {
+      firstExpiring =
+          firstExpiring != null ? firstExpiring : Arrays.copyOfRange(bytes, keyStart, keyEnd);
+      lastBytes = bytes;
+      lastStart = keyStart;
+      lastEnd = keyEnd;
       expiring.put(batch, bytes, keyStart, keyEnd, valueEnd);
+    }
+
+    void noteExpiringKeys() {
+      if (firstExpiring != null) {
+        expiring.notePut(firstExpiring, Arrays.copyOfRange(lastBytes, lastStart, lastEnd));
+      }
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.tenure.kv;
 
+import static java.util.Comparator.comparingInt;
+
 import io.tenure.kv.BlockEnds.Row;
 import java.util.Arrays;
 import java.util.List;
@@ -12,7 +14,7 @@ import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 
 /**
- * Estimates what share of a database's files is taken by deleted rows and their tombstones.
+ * Estimates what share of a database's files is taken by rows that no read can see.
  *
  * <p>A count of deletions would not say, because rows differ in size a millionfold, and one deleted
  * range may hide any number of them. So this takes evenly spaced bytes of the files, laid out in
@@ -25,26 +27,52 @@ final class DeadShare {
   /** Keys are far shorter. */
   private static final int MOST_KEY_BYTES = 4096;
 
+  /**
+   * Each is from 0 to 1.
+   *
+   * @param deleted that of deleted rows and their tombstones
+   * @param replaced that of the earlier values of rows that are still there
+   */
+  record Shares(double deleted, double replaced) {
+    static final Shares NONE = new Shares(0, 0);
+  }
+
   private final RocksDB db;
 
   private DeadShare(RocksDB db) {
     this.db = db;
   }
 
-  /** From 0 to 1, for the default column family. It is of no use once that has been cancelled. */
-  static double of(RocksDB db, BooleanSupplier isCancelled) throws RocksDBException {
+  /** For the default column family. It is of no use once that has been cancelled. */
+  static Shares of(RocksDB db, BooleanSupplier isCancelled) throws RocksDBException {
     var files = new DeadShare(db);
     long allBytes = files.bytesBelow(Snapshot.end());
     byte[] key = {};
-    int dead = 0;
+    double deleted = 0;
+    double replaced = 0;
     try (var blocks = new BlockEnds(db)) {
       for (int i = 0; i < SAMPLES && allBytes > 0 && !isCancelled.getAsBoolean(); i++) {
         key = files.keyAt(allBytes * (2 * i + 1) / (2 * SAMPLES), key);
-        Optional<Row> row = blocks.lastRowOfBlockAt(key);
-        dead += row.isPresent() && files.isDead(row.get()) ? 1 : 0;
+        List<Row> rows = blocks.lastRowsOfBlocksAt(key);
+        Optional<Row> row = rows.stream().max(comparingInt(Row::valueBytes));
+        if (row.isPresent() && files.isDead(row.get())) {
+          deleted++;
+        } else if (row.isPresent()) {
+          replaced += replacedShareOf(row.get().key(), rows);
+        }
       }
     }
-    return (double) dead / SAMPLES;
+    return new Shares(deleted / SAMPLES, replaced / SAMPLES);
+  }
+
+  /** Of all the bytes that the files have under one key. */
+  private static double replacedShareOf(byte[] key, List<Row> newestFirst) {
+    long[] bytes =
+        newestFirst.stream()
+            .filter(row -> Arrays.equals(row.key(), key))
+            .mapToLong(row -> (long) key.length + row.valueBytes())
+            .toArray();
+    return 1 - (double) bytes[0] / Arrays.stream(bytes).sum();
   }
 
   /**

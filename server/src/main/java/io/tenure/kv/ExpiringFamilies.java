@@ -91,15 +91,21 @@ final class ExpiringFamilies implements AutoCloseable {
   void put(FamilyChanges batch, byte[] bytes, int keyStart, int keyEnd, int valueEnd)
       throws RocksDBException {
     ensureFilling();
-    byte[] key = Arrays.copyOfRange(bytes, keyStart, keyEnd);
-    noteKey(key);
-    filling.extendTo(key);
     batch.put(filling.handle, bytes, keyStart, keyEnd, valueEnd);
+  }
+
+  /** To be called with the bounds of a batch's rows, before the database is given them. */
+  void notePut(byte[] firstKey, byte[] lastKey) {
+    noteKey(firstKey);
+    filling.extendTo(firstKey);
+    filling.extendTo(lastKey);
   }
 
   /** It looks first, since a deletion would add a file to a family that has stopped growing. */
   void delete(FamilyChanges batch, byte[] bytes, int keyStart, int keyEnd) throws RocksDBException {
-    for (Family family : candidatesFor(bytes, keyStart, keyEnd)) {
+    List<Family> candidates = candidatesFor(bytes, keyStart, keyEnd);
+    for (int i = 0; i < candidates.size(); i++) {
+      Family family = candidates.get(i);
       if (family.mayHold(bytes, keyStart, keyEnd)
           && family.get(Arrays.copyOfRange(bytes, keyStart, keyEnd)) != null) {
         batch.delete(family.handle, Arrays.copyOfRange(bytes, keyStart, keyEnd));

@@ -5,10 +5,14 @@ import static java.nio.ByteOrder.BIG_ENDIAN;
 
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import org.rocksdb.RocksDBException;
 
 /**
  * Sorts rows by their keys, four bytes at a time. A sort by comparisons would fetch each key from
  * memory some fifteen times, mostly to find that it starts like all the others.
+ *
+ * <p>Most of the time still goes into fetching keys. So each row is handed on as soon as its place
+ * is known, while it is in the processor's cache.
  */
 final class KeyOrder {
   // A word is the next four bytes of a key, how many it really had (or 5 for more), and its number.
@@ -19,31 +23,31 @@ final class KeyOrder {
   private static final int PREFETCHED_ROWS = 32;
   private static final VarHandle DIGITS = byteArrayViewVarHandle(int[].class, BIG_ENDIAN);
 
+  interface Visitor {
+    void visit(int row) throws RocksDBException;
+  }
+
   private final PackedRows rows;
+  private final Visitor visitor;
   private final long[] words;
-  private final int[] upcoming = new int[PREFETCHED_ROWS];
-  private final int[] sorted;
-  private int sortedCount;
+  private final int[] upcoming = new int[2 * PREFETCHED_ROWS];
 
-  private KeyOrder(PackedRows rows) {
+  private KeyOrder(PackedRows rows, Visitor visitor) {
     this.rows = rows;
+    this.visitor = visitor;
     this.words = new long[rows.count()];
-    this.sorted = new int[rows.count()];
-    Arrays.setAll(words, number -> number);
+    Arrays.setAll(words, row -> word(rows.head(row), rows.keyBytes(row), row));
   }
 
-  /** The rows' numbers in the order of their keys. Of equal keys it gives only the last. */
-  static int[] newestOfEachKey(PackedRows rows) {
-    var order = new KeyOrder(rows);
-    if (rows.count() > 0) {
-      order.visit(0, rows.count(), 0);
-    }
-    return Arrays.copyOf(order.sorted, order.sortedCount);
+  /** Visits the rows in the order of their keys. Of equal keys it visits only the last. */
+  static void visitNewestOfEachKey(PackedRows rows, Visitor visitor) throws RocksDBException {
+    new KeyOrder(rows, visitor).visit(0, rows.count(), 0);
   }
 
-  /** The keys from one position up to another are known to share so many bytes. */
-  private void visit(int from, int to, int sharedBytes) {
-    int depth = makeWords(from, to, sharedBytes);
+  /**
+   * The words from one position up to another are from this depth, and the keys agree before it.
+   */
+  private void visit(int from, int to, int depth) throws RocksDBException {
     Arrays.sort(words, from, to);
     int prefetchedTo = to - from > PREFETCHED_ROWS ? from : to;
     for (int first = from, next = from; first < to; first = next) {
@@ -51,24 +55,35 @@ final class KeyOrder {
       while (next < to && words[next] >>> NUMBER_BITS == digit) {
         next++;
       }
+      if (next > prefetchedTo && next - first <= PREFETCHED_ROWS) {
+        prefetchedTo = prefetchRows(Math.max(first, prefetchedTo), to);
+      }
       boolean goesOn = (digit & ((1 << LENGTH_BITS) - 1)) > DIGIT_BYTES;
       if (goesOn && next - first > 1) {
-        prefetchedTo = next > prefetchedTo ? prefetch(first, to) : prefetchedTo;
-        visit(first, next, depth + DIGIT_BYTES);
+        visit(first, next, makeWords(first, next, depth + DIGIT_BYTES));
       } else {
-        sorted[sortedCount++] = numberAt(next - 1);
+        visitor.visit(numberAt(next - 1));
       }
     }
   }
 
-  /** Fetches the keys at the next few positions, and returns where it stopped. */
-  private int prefetch(int from, int to) {
-    int count = Math.min(to - from, PREFETCHED_ROWS);
+  /** Fetches the rows at the next few positions, and returns where it stopped. */
+  private int prefetchRows(int from, int to) {
+    int count = gather(from, to, upcoming.length);
+    rows.prefetch(upcoming, 0, count);
+    return from + count;
+  }
+
+  private void prefetch(int from, int to) {
+    rows.prefetchKeys(upcoming, 0, gather(from, to, PREFETCHED_ROWS));
+  }
+
+  private int gather(int from, int to, int most) {
+    int count = Math.min(to - from, most);
     for (int i = 0; i < count; i++) {
       upcoming[i] = numberAt(from + i);
     }
-    rows.prefetchKeys(upcoming, 0, count);
-    return from + count;
+    return count;
   }
 
   /**
@@ -76,6 +91,9 @@ final class KeyOrder {
    * those are. The first few keys mostly show that, so only those have to be fetched twice.
    */
   private int makeWords(int from, int to, int sharedBytes) {
+    if (to - from > PREFETCHED_ROWS) {
+      prefetch(from, to);
+    }
     byte[] bytes = rows.bytes(numberAt(from));
     int first = rows.keyStart(numberAt(from));
     int depth = rows.keyBytes(numberAt(from));
@@ -111,18 +129,25 @@ final class KeyOrder {
   }
 
   private long wordOf(int number, int depth) {
-    byte[] bytes = rows.bytes(number);
-    int start = rows.keyStart(number) + depth;
     int left = rows.keyBytes(number) - depth;
-    long digit = 0;
-    if (left >= DIGIT_BYTES) {
-      digit = Integer.toUnsignedLong((int) DIGITS.get(bytes, start));
-    } else {
-      for (int i = 0; i < DIGIT_BYTES; i++) {
-        digit = digit << Byte.SIZE | (i < left ? Byte.toUnsignedInt(bytes[start + i]) : 0);
-      }
+    return word(digitAt(rows.bytes(number), rows.keyStart(number) + depth, left), left, number);
+  }
+
+  private static long word(int digit, int leftBytes, int number) {
+    long length = Math.min(leftBytes, DIGIT_BYTES + 1);
+    return (Integer.toUnsignedLong(digit) << LENGTH_BITS | length) << NUMBER_BITS | number;
+  }
+
+  /** The next four bytes of a key, with zeros for those that it lacks. */
+  static int digitAt(byte[] bytes, int start, int leftBytes) {
+    if (leftBytes >= DIGIT_BYTES) {
+      return (int) DIGITS.get(bytes, start);
     }
-    return (digit << LENGTH_BITS | Math.min(left, DIGIT_BYTES + 1)) << NUMBER_BITS | number;
+    int digit = 0;
+    for (int i = 0; i < DIGIT_BYTES; i++) {
+      digit = digit << Byte.SIZE | (i < leftBytes ? Byte.toUnsignedInt(bytes[start + i]) : 0);
+    }
+    return digit;
   }
 
   private int numberAt(int position) {

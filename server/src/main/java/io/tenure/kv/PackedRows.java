@@ -31,6 +31,12 @@ final class PackedRows {
   private static final int CACHE_LINE_BYTES = 64;
 
   private int[] fields = new int[16 * FIELDS];
+
+  /**
+   * The first four bytes of each key, highest first, so that sorting can begin without the keys.
+   */
+  private int[] heads = new int[16];
+
   private byte[][] chunks = {new byte[FIRST_CHUNK_BYTES]};
   private int count;
   private int lastChunk;
@@ -56,7 +62,9 @@ final class PackedRows {
     int at = count++ * FIELDS;
     if (at == fields.length) {
       fields = Arrays.copyOf(fields, 2 * at);
+      heads = Arrays.copyOf(heads, 2 * heads.length);
     }
+    heads[count - 1] = KeyOrder.digitAt(row.keyBytes(), 0, keyBytes);
     fields[at + CHUNK_AND_OFFSET] = lastChunk << OFFSET_BITS | start;
     fields[at + KEY_BYTES_AND_KIND] = keyBytes << KIND_BITS | codeOf(kind);
     fields[at + VALUE_BYTES] = valueBytes;
@@ -86,6 +94,10 @@ final class PackedRows {
 
   int keyBytes(int row) {
     return fields[row * FIELDS + KEY_BYTES_AND_KIND] >>> KIND_BITS;
+  }
+
+  int head(int row) {
+    return heads[row];
   }
 
   Kind kind(int row) {
@@ -140,11 +152,11 @@ final class PackedRows {
   }
 
   long usedBytes() {
-    return earlierChunksBytes + usedOfLastChunk + (long) count * FIELDS * Integer.BYTES;
+    return earlierChunksBytes + usedOfLastChunk + (long) count * (FIELDS + 1) * Integer.BYTES;
   }
 
   long capacityBytes() {
-    long bytes = (long) fields.length * Integer.BYTES;
+    long bytes = ((long) fields.length + heads.length) * Integer.BYTES;
     for (byte[] chunk : chunks) {
       bytes += chunk == null ? 0 : chunk.length;
     }

@@ -9,17 +9,25 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Frees the space of one table's deleted rows, by merging all of its files.
+ * Frees the space of one table's deleted and replaced rows, by merging all of its files.
  *
- * <p>RocksDB merges files only as new ones are written, so by itself it would keep those rows until
- * about twice as much had been written again. A merge rewrites every row that stays. It is
- * therefore made only for a fair share of the table, and the smaller that share is, the longer the
- * rest before it. journal/freeing-the-disk.md has the reasons. Only the node's reclaiming thread
- * uses this.
+ * <p>The {@link Merger} would keep those rows until ten times as much had been written again. A
+ * merge rewrites every row that stays. It is therefore made only for a fair share of the table, and
+ * the smaller that share is, the longer the rest before it. journal/freeing-the-disk.md has the
+ * reasons. Only the node's reclaiming thread uses this.
  */
 final class Reclaimer {
   private static final Logger LOG = LoggerFactory.getLogger(Reclaimer.class);
   private static final double LEAST_DEAD_SHARE = 0.05;
+
+  /** Replaced rows count only from this share on, or a table of counters would never have rest. */
+  private static final double LEAST_REPLACED_SHARE = 0.5;
+
+  /**
+   * Rows may have been replaced once the files are so many times as large as at the last survey.
+   */
+  private static final double GROWTH_PER_SURVEY = 1.25;
+
   private static final long LEAST_DEAD_BYTES = 4 << 20;
   private static final long LEAST_REST_NANOS = Duration.ofMinutes(3).toNanos();
 
@@ -27,9 +35,6 @@ final class Reclaimer {
   private static final int REST_PER_SURVEY = 100;
 
   private static final long LONGEST_SURVEY_REST_NANOS = Duration.ofMinutes(2).toNanos();
-
-  /** For the logs, and for all else that is written during a merge. */
-  private static final long SPARE_DISK_BYTES = 64 << 20;
 
   private final RocksTable table;
   private final Database database;
@@ -68,7 +73,12 @@ final class Reclaimer {
     long deletions = database.deletingWrites();
     boolean maySurvey = surveyRestNanos == 0 || nowNanos - surveyedNanos >= surveyRestNanos;
     boolean hasDeleted = deletions != surveyedDeletions;
-    boolean hasChanged = hasDeleted || (awaitsFlush && database.lastingBytes() != surveyedBytes);
+    long bytes = database.lastingBytes();
+    surveyedBytes = awaitsFlush ? surveyedBytes : Math.min(surveyedBytes, bytes);
+    boolean hasChanged =
+        hasDeleted
+            || (awaitsFlush && bytes != surveyedBytes)
+            || bytes > GROWTH_PER_SURVEY * surveyedBytes;
     if (hasChanged && maySurvey && hasRested(LEAST_REST_NANOS, nowNanos)) {
       awaitsFlush = hasDeleted;
       surveyedDeletions = deletions;
@@ -84,7 +94,9 @@ final class Reclaimer {
     long startedNanos = System.nanoTime();
     boolean wasWorthwhile = isWorthwhile();
     surveyedBytes = database.lastingBytes();
-    deadShare = surveyedBytes < LEAST_DEAD_BYTES ? 0 : database.deadShare();
+    DeadShare.Shares dead =
+        surveyedBytes < LEAST_DEAD_BYTES ? DeadShare.Shares.NONE : database.deadShares();
+    deadShare = dead.deleted() + (dead.replaced() >= LEAST_REPLACED_SHARE ? dead.replaced() : 0);
     if (!wasWorthwhile) {
       // Otherwise it might wait for ever, in a table that always has some snapshot open.
       olderSnapshots = table.openSnapshots();
@@ -115,7 +127,7 @@ final class Reclaimer {
    */
   private boolean hasRoom() {
     double liveBytes = (1 - deadShare) * database.lastingBytes();
-    long neededBytes = (long) (1.25 * liveBytes) + SPARE_DISK_BYTES;
+    long neededBytes = (long) (1.25 * liveBytes) + Merger.SPARE_DISK_BYTES;
     boolean hasRoom = folder.toFile().getUsableSpace() >= neededBytes;
     if (!hasRoom && !hasWarnedOfRoom) {
       LOG.warn(
@@ -134,14 +146,14 @@ final class Reclaimer {
     }
     long startedNanos = System.nanoTime();
     long beforeBytes = database.lastingBytes();
-    if (WriteBehind.await(CompletableFuture.supplyAsync(database::tryToMerge, merger))) {
+    if (WriteBehind.await(CompletableFuture.supplyAsync(() -> database.runs().tryToMergeAll(), merger))) {
       mergeTookNanos = Math.max(1, System.nanoTime() - startedNanos);
       mergeEndedNanos = nowNanos + mergeTookNanos;
       deadShare = 0;
       long afterBytes = database.lastingBytes();
       freedBytes += Math.max(0, beforeBytes - afterBytes);
       LOG.info(
-          "Merged {} to drop its deleted rows: from {} MiB to {} MiB, in {} ms",
+          "Merged {} to drop its dead rows: from {} MiB to {} MiB, in {} ms",
           folder,
           beforeBytes >> 20,
           afterBytes >> 20,

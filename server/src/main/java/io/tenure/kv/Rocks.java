@@ -26,7 +26,6 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
-import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
@@ -43,9 +42,6 @@ public final class Rocks implements AutoCloseable {
   /** Blocks are compressed one by one, and this many bytes hold a small object's repeats. */
   private static final long BLOCK_BYTES = 16 * KIB;
 
-  /** More unmerged files than a table should have, and fewer than make RocksDB slow it down. */
-  static final int MANY_FILES = 24;
-
   private final Readers readers = new Readers();
   private final ExecutorService writers =
       Executors.newCachedThreadPool(
@@ -56,6 +52,12 @@ public final class Rocks implements AutoCloseable {
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("table-reclaimer").daemon().factory());
 
+  private final ExecutorService smallMerges =
+      Executors.newSingleThreadExecutor(MergingThreads.FACTORY);
+  private final ExecutorService largeMerges =
+      Executors.newSingleThreadExecutor(MergingThreads.FACTORY);
+
+  final MergingThreads merging = new MergingThreads(smallMerges, largeMerges);
   final ReplayBudget replayBudget;
 
   final BufferBudget bufferBudget;
@@ -98,7 +100,6 @@ public final class Rocks implements AutoCloseable {
     this.bufferBudget = bufferBudget;
     this.replayBudget = replayBudget;
     loadLibrary(scratch);
-    setUpCompactionThreads();
     cache = new LRUCache(cacheBytes);
     writeBuffers = new WriteBufferManager(cacheBytes / 2, cache);
     bloomFilter = new BloomFilter(FILTER_BITS_PER_KEY);
@@ -154,21 +155,14 @@ public final class Rocks implements AutoCloseable {
     readers.shutdown();
     writers.shutdown();
     reclaiming.shutdown();
+    smallMerges.shutdown();
+    largeMerges.shutdown();
     forExpiring.close();
     forLasting.close();
     forDatabases.close();
     bloomFilter.close();
     writeBuffers.close();
     cache.close();
-  }
-
-  /**
-   * Replicas with like loads want to compact at the same moment, and would take every spare core.
-   * So they take turns on one thread. The rare merge of a whole table has another.
-   */
-  private static void setUpCompactionThreads() {
-    Env env = Env.getDefault().setBackgroundThreads(1, Priority.BOTTOM);
-    env.lowerThreadPoolCPUPriority(Priority.LOW).lowerThreadPoolCPUPriority(Priority.BOTTOM);
   }
 
   /**
@@ -197,9 +191,6 @@ public final class Rocks implements AutoCloseable {
         .setCreateIfMissing(true)
         // There is no write-ahead log, so only this keeps the column families at the same commit.
         .setAtomicFlush(true)
-        // A flush and two merges. RocksDB begins a second merge only when new files pile up, as
-        // they do while a large table is merged whole. Without it, that would stop all writes.
-        .setMaxBackgroundJobs(3)
         // Each database has one writer, which can then start from where its last row went.
         // Turn this on only if several threads come to write to one database. Not measured alone;
         // journal/applying.md explains the sorted writes, but does not name the option.
@@ -218,29 +209,24 @@ public final class Rocks implements AutoCloseable {
 
   private ColumnFamilyOptions lastingOptions(long memtableBytes) {
     return familyOptions(memtableBytes)
-        // Most rows are never changed, and levels would write each of them many times over.
+        // This only says how files lie in levels. Each table's Merger chooses what is merged.
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
-        // By default the whole table is rewritten every 30 days, on all its replicas at once.
         .setPeriodicCompactionSeconds(0)
         .setTtl(0)
-        .setLevel0FileNumCompactionTrigger(12)
-        .setLevel0SlowdownWritesTrigger(32)
-        .setLevel0StopWritesTrigger(48)
         .setTableFormatConfig(blocks().setPinL0FilterAndIndexBlocksInCache(true))
         .useFixedLengthPrefixExtractor(Table.TELLING_BYTES);
   }
 
   /** All of such a family's files stay in level 0, and their filters are too large to pin. */
   private ColumnFamilyOptions expiringOptions(long memtableBytes) {
-    return familyOptions(memtableBytes)
-        .setDisableAutoCompactions(true)
-        .setTableFormatConfig(blocks());
+    return familyOptions(memtableBytes).setTableFormatConfig(blocks());
   }
 
   private static ColumnFamilyOptions familyOptions(long memtableBytes) {
     return new ColumnFamilyOptions()
         .setWriteBufferSize(memtableBytes)
         .setMaxWriteBufferNumber(4)
+        .setDisableAutoCompactions(true)
         .setCompressionType(COMPRESSION)
         // Reads slow down with each deleted range that has not been flushed.
         .setMemtableMaxRangeDeletions(1_000)
@@ -293,8 +279,6 @@ public final class Rocks implements AutoCloseable {
         var options = new DBOptions(forDatabases)) {
       db = opener.open(options.setSstFileManager(deletions), folder.toString(), families, handles);
     }
-    // Opening has enlarged this pool to what one database may use.
-    Env.getDefault().setBackgroundThreads(1, Priority.LOW);
     return new Database(db, forExpiring, handles.subList(1, handles.size()), nanoTime);
   }
 

@@ -38,6 +38,7 @@ public final class RocksTable implements Table, AutoCloseable {
   public record Reclaimed(long deletions, long freedBytes, long expiredBytes) {}
 
   private final Database database;
+  private final Merger merger;
   private final WriteBehind rows;
   private final Asides asides;
   private final Reclaimer reclaimer;
@@ -57,7 +58,8 @@ public final class RocksTable implements Table, AutoCloseable {
 
   private RocksTable(Rocks rocks, Path folder) {
     this.database = rocks.openTable(folder);
-    this.rows = new WriteBehind(database, rocks.writers(), rocks.bufferBudget.newShare());
+    this.merger = new Merger(database, folder, rocks.merging);
+    this.rows = new WriteBehind(database, merger, rocks.writers(), rocks.bufferBudget.newShare());
     this.asides = new Asides(rocks.readers());
     this.reclaimer = new Reclaimer(this, database, folder);
     this.reclaiming = new Asides(rocks.reclaiming());
@@ -197,6 +199,7 @@ public final class RocksTable implements Table, AutoCloseable {
     asides.throwIfAnyFailed();
     reclaiming.throwIfAnyFailed();
     flushing.throwIfAnyFailed();
+    merger.throwIfAnyFailed();
     staged.add(newRow().add(APPLIED_KEY).beginValue().addLong(index).addition);
     rows.add(staged);
     unflushed.add(staged.size());
@@ -234,6 +237,7 @@ public final class RocksTable implements Table, AutoCloseable {
       unflushed.clear();
       writeBuffers(/* willFlush= */ true);
       database.checkpoint(folder);
+      merger.look();
     }
   }
 
@@ -241,17 +245,22 @@ public final class RocksTable implements Table, AutoCloseable {
    * Frees the space of deleted rows if that is worthwhile, on another thread, which then reports.
    * To be called a few times a minute, by any thread. It does nothing while the last call is at
    * work.
-   *
-   * @param merger runs the long part of the work, during which no lock is held
    */
-  public void reclaim(LongSupplier nanoTime, Executor merger, Consumer<Reclaimed> then) {
+  public void reclaim(LongSupplier nanoTime, Consumer<Reclaimed> then) {
+    // A thread of its own, so that closing the table never waits for another table's merge.
+    reclaim(nanoTime, merge -> MergingThreads.FACTORY.newThread(merge).start(), then);
+  }
+
+  /** The executor runs the long part of the work, during which no lock is held. */
+  void reclaim(LongSupplier nanoTime, Executor merging, Consumer<Reclaimed> then) {
     if (!closed && isReclaiming.compareAndSet(false, true)) {
       reclaiming.start(
           () -> {
             Reclaimed report;
             try {
               NativeHeap.trimIfDue();
-              report = reclaimer.run(nanoTime.getAsLong(), merger);
+              report = reclaimer.run(nanoTime.getAsLong(), merging);
+              merger.look(); // The disk may have room now, or a merge may have been in the way.
             } finally {
               isReclaiming.set(false);
             }
@@ -263,6 +272,7 @@ public final class RocksTable implements Table, AutoCloseable {
   @Override
   public void close() {
     asides.stop();
+    merger.letWritesPass();
     synchronized (checkpointing) {
       synchronized (this) {
         if (closed) {
@@ -276,6 +286,7 @@ public final class RocksTable implements Table, AutoCloseable {
     // Without the locks, since the reclaimer may be waiting for them.
     reclaiming.stop();
     flushing.stop();
+    merger.stop();
     unflushed.close();
     openSnapshots.forEach(Snapshot::close);
     database.close();
@@ -305,6 +316,7 @@ public final class RocksTable implements Table, AutoCloseable {
     synchronized (checkpointing) {
       if (!closed) {
         database.flush();
+        merger.look();
       }
     }
   }

@@ -18,6 +18,9 @@ public final class Row {
   private static final int FIRST_BYTES = 64;
   private static final int MOST_KEPT_BYTES = 512;
   private static final int NOT_YET = -1;
+  private static final int LONGEST_VARINTS_BYTES = 15;
+  private static final VarHandle SHORTS = byteArrayViewVarHandle(short[].class, BIG_ENDIAN);
+  private static final VarHandle INTS = byteArrayViewVarHandle(int[].class, BIG_ENDIAN);
   private static final VarHandle LONGS = byteArrayViewVarHandle(long[].class, BIG_ENDIAN);
 
   /** Kept here, so that staging the row makes no object. */
@@ -51,11 +54,38 @@ public final class Row {
   }
 
   public Row addShort(int value) {
-    return addByte(value >> Byte.SIZE).addByte(value);
+    reserve(Short.BYTES);
+    SHORTS.set(bytes, size, (short) value);
+    size += Short.BYTES;
+    return this;
   }
 
   public Row addInt(int value) {
-    return addShort(value >> Short.SIZE).addShort(value);
+    reserve(Integer.BYTES);
+    INTS.set(bytes, size, value);
+    size += Integer.BYTES;
+    return this;
+  }
+
+  /** Two of protobuf's varints, such as a field's tag and its number. These do not sort. */
+  public Row addVarints(int first, long second) {
+    reserve(LONGEST_VARINTS_BYTES);
+    size = putVarint(bytes, putVarint(bytes, size, Integer.toUnsignedLong(first)), second);
+    return this;
+  }
+
+  public Row addVarint(int value) {
+    reserve(LONGEST_VARINTS_BYTES);
+    size = putVarint(bytes, size, Integer.toUnsignedLong(value));
+    return this;
+  }
+
+  private static int putVarint(byte[] bytes, int at, long value) {
+    for (; (value & ~0x7fL) != 0; value >>>= 7) {
+      bytes[at++] = (byte) (value | 0x80);
+    }
+    bytes[at] = (byte) value;
+    return at + 1;
   }
 
   public Row addLong(long value) {

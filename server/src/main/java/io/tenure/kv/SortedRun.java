@@ -3,11 +3,10 @@ package io.tenure.kv;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.rocksdb.ColumnFamilyHandle;
@@ -104,10 +103,10 @@ final class SortedRun implements FamilyChanges, AutoCloseable {
    */
   private static void readIntoMemory(Path file) throws IOException {
     try (var channel = FileChannel.open(file);
-        var arena = Arena.ofConfined()) {
-      ByteBuffer unused = arena.allocate(128 << 10).asByteBuffer();
-      while (channel.read(unused) >= 0) {
-        unused.clear();
+        var nowhere = FileChannel.open(Path.of("/dev/null"), StandardOpenOption.WRITE)) {
+      // Unlike a read, this copies nothing.
+      for (long at = 0, sent; (sent = channel.transferTo(at, Long.MAX_VALUE, nowhere)) > 0; ) {
+        at += sent;
       }
     }
   }

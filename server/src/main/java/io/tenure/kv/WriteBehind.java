@@ -29,6 +29,7 @@ final class WriteBehind {
   private record Sealed(WriteBuffer rows, long bytes, CompletableFuture<Void> written) {}
 
   private final Database database;
+  private final Merger merger;
   private final Executor writers;
   private final BufferBudget.Share budget;
   private WriteBuffer filling = new WriteBuffer();
@@ -47,7 +48,8 @@ final class WriteBehind {
 
   private CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
 
-  WriteBehind(Database database, Executor writers, BufferBudget.Share budget) {
+  WriteBehind(Database database, Merger merger, Executor writers, BufferBudget.Share budget) {
+    this.merger = merger;
     this.database = database;
     this.writers = writers;
     this.budget = budget;
@@ -139,11 +141,7 @@ final class WriteBehind {
   }
 
   private void write(WriteBuffer buffer, boolean isForFiles) {
-    if (isForFiles) {
-      database.writeToFiles(buffer);
-    } else {
-      database.write(buffer);
-    }
+    merger.pace(isForFiles ? () -> database.writeToFiles(buffer) : () -> database.write(buffer));
     synchronized (this) {
       sealed.removeLast();
       writtenIndex = Math.max(writtenIndex, RocksTable.number(buffer.find(RocksTable.APPLIED_KEY)));

@@ -10,7 +10,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.kv.PackedRows.Kind;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,8 +26,6 @@ import org.rocksdb.RocksDBException;
  */
 final class WriteBuffer {
   private static final byte[] DELETED = {};
-
-  private static final int PREFETCHED_ROWS = 32;
 
   /** A shorter value is appended more quickly than its last version is found. */
   private static final int LEAST_OVERWRITTEN_BYTES = 200;
@@ -89,7 +86,7 @@ final class WriteBuffer {
   }
 
   /** A range that is in no series. Of this buffer's rows, it hides only the first so many. */
-  private record DeletedRange(Range range, int earlierRows) {}
+  record DeletedRange(Range range, int earlierRows) {}
 
   private final PackedRows rows = new PackedRows();
   private final SeriesIndex index = new SeriesIndex(rows);
@@ -261,17 +258,7 @@ final class WriteBuffer {
    * reads, so another thread may do this once nothing more is added.
    */
   void replayInOrder(Changes changes) throws RocksDBException {
-    int[] order = KeyOrder.newestOfEachKey(rows);
-    var hidden = new BitSet();
-    for (DeletedRange deleted : deletedRanges) {
-      changes.deleteRange(deleted.range().from(), deleted.range().to());
-      int end = countBelow(order, deleted.range().to());
-      for (int i = countBelow(order, deleted.range().from()); i < end; i++) {
-        if (order[i] < deleted.earlierRows()) {
-          hidden.set(i);
-        }
-      }
-    }
+    deletedRanges.forEach(it -> changes.deleteRange(it.range().from(), it.range().to()));
     deletedInSeries.forEach(
         (series, ranges) ->
             ranges.forEach(
@@ -279,14 +266,14 @@ final class WriteBuffer {
                     changes.deleteRange(
                         Cursor.join(series.toByteArray(), range.from()),
                         Cursor.join(series.toByteArray(), range.to()))));
-    for (int i = 0; i < order.length; i++) {
-      if (i % PREFETCHED_ROWS == 0) {
-        rows.prefetch(order, i, Math.min(i + PREFETCHED_ROWS, order.length));
-      }
-      if (!hidden.get(i)) {
-        replay(order[i], changes);
-      }
-    }
+    var hidden = new HiddenRows(rows, deletedRanges);
+    KeyOrder.visitNewestOfEachKey(
+        rows,
+        row -> {
+          if (!hidden.includes(row)) {
+            replay(row, changes);
+          }
+        });
   }
 
   private void replay(int row, Changes changes) throws RocksDBException {
@@ -297,20 +284,6 @@ final class WriteBuffer {
       case EXPIRING -> changes.putExpiring(bytes, start, rows.keyEnd(row), rows.valueEnd(row));
       case ORDINARY -> changes.put(bytes, start, rows.keyEnd(row), rows.valueEnd(row));
     }
-  }
-
-  /** How many of these rows, which are in order, have a lower key. */
-  private int countBelow(int[] order, byte[] key) {
-    int low = 0;
-    for (int high = order.length; low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (rows.compare(order[middle], 0, key) < 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
   }
 
   long usedBytes() {

@@ -27,14 +27,16 @@ import java.util.regex.Pattern;
  * <p>Linux lets a running thread finish its slice of some milliseconds, and a write meets that wait
  * at each of its dozen changes of thread. A thread in the batch class never interrupts another, and
  * since Linux 6.12 one that asks for a long slice is interrupted by any with a shorter one. Their
- * share of the CPU stays as it is, so an overloaded node still collects and flushes in time.
+ * share of the CPU stays as it is, so an overloaded node still collects and flushes in time. Only
+ * the merges of tables get no more than what others leave.
  *
  * <p>The JVM and RocksDB start most of these threads, so they are found by name. See
  * journal/the-tail-at-peak.md.
  */
 final class BackgroundThreads {
   private static final Pattern NAMES =
-      Pattern.compile("\\d+ \\((ZWorker|C[12] Compiler|table-writer|rocksdb:high|heap-pages)");
+      Pattern.compile(
+          "\\d+ \\((ZWorker|C[12] Compiler|table-writer|table-merger|rocksdb:high|heap-pages)");
   private static final File TASKS = new File("/proc/self/task");
   private static final Duration LOOK_INTERVAL = Duration.ofSeconds(2);
   private static final Duration SLICE = Duration.ofMillis(5);
@@ -44,6 +46,7 @@ final class BackgroundThreads {
       Map.of("Linux amd64", 314, "Linux aarch64", 274)
           .getOrDefault(System.getProperty("os.name") + " " + System.getProperty("os.arch"), 0);
 
+  private static final int LOWEST_PRIORITY = 19;
   private static final int SCHED_OTHER = 0;
   static final int SCHED_BATCH = 3;
 
@@ -91,7 +94,8 @@ final class BackgroundThreads {
     try {
       String stat = Files.readString(TASKS.toPath().resolve(id, "stat"), ISO_8859_1);
       if (NAMES.matcher(stat).lookingAt() && field(stat, POLICY_FIELD) == SCHED_OTHER) {
-        giveWay(Long.parseLong(id), field(stat, NICENESS_FIELD));
+        boolean merges = stat.contains("(table-merger)");
+        giveWay(Long.parseLong(id), merges ? LOWEST_PRIORITY : field(stat, NICENESS_FIELD));
       }
     } catch (IOException _) {
       // The thread has ended.

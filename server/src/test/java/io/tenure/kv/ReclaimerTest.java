@@ -126,6 +126,21 @@ class ReclaimerTest {
     assertThat(merges).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,0", "3,1"})
+  void rowsAreOnlyReplaced_theTableIsMergedOnceMostOfItIsDead(int copies, int expectedMerges) {
+    reclaimAfter(Duration.ofDays(1));
+    for (int copy = 0; copy < copies; copy++) {
+      put(SMALL, IntStream.range(0, SMALL_ROWS * 2 / 3), 200);
+      put(LARGE, IntStream.range(0, LARGE_ROWS * 2 / 3), LARGE_BYTES);
+      flush();
+    }
+
+    reclaimAfter(Duration.ofDays(1));
+
+    assertThat(merges).isEqualTo(expectedMerges);
+  }
+
   @Test
   void moreIsDeletedRightAfterAMerge_theNextWaitsForMinutes() throws IOException {
     clear(LARGE);

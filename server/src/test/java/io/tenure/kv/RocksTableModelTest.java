@@ -74,6 +74,13 @@ class RocksTableModelTest {
       keys.add(loneKey());
       values.add(table.get(keys.getLast()));
 
+      if (i % 300 == 299) {
+        // As when a checkpoint is installed: its rows have never been in this table's buffers.
+        table.checkpoint(folder.resolve("checkpoint-" + i));
+        table.close();
+        table = RocksTable.open(rocks, folder.resolve("checkpoint-" + i));
+      }
+
       int earlier = Math.max(0, i - random.nextInt(200));
       assertThat(table.get(keys.get(earlier), values.get(earlier), earlier + 1))
           .isEqualTo(table.get(keys.get(earlier)));

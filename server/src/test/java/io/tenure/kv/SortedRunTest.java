@@ -125,7 +125,7 @@ class SortedRunTest {
         assertThat(database.get(new byte[] {'m'})).isNull();
         assertThat(database.get(new byte[] {'n'})).isEqualTo(number(2));
         assertThat(database.get(result(2))).isEqualTo(number(2));
-        assertThat(database.tryToMerge()).isTrue();
+        assertThat(database.runs().tryToMergeAll()).isTrue();
       }
     }
   }

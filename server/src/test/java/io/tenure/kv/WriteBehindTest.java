@@ -17,6 +17,7 @@ class WriteBehindTest {
       var rows =
           new WriteBehind(
               database,
+              new Merger(database, folder, neverMerging()),
               CompletableFuture.delayedExecutor(200, MILLISECONDS),
               new BufferBudget(64 << 20, 64 << 20, /* heapBytes= */ 64 << 20).newShare());
       rows.add(List.of(buffer -> buffer.add(new byte[] {'k'}, new byte[0], new byte[9 << 20])));
@@ -28,5 +29,9 @@ class WriteBehindTest {
       assertThat(wasWritten).isTrue();
       assertThat(rows.written()).isCompleted();
     }
+  }
+
+  private static MergingThreads neverMerging() {
+    return new MergingThreads(_ -> {}, _ -> {});
   }
 }

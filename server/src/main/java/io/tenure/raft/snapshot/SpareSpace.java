@@ -2,7 +2,6 @@ package io.tenure.raft.snapshot;
 
 import io.tenure.kv.Folders;
 import io.tenure.kv.RocksTable;
-import io.tenure.loop.Niceness;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +27,6 @@ public final class SpareSpace {
   private static final long BETWEEN_CHECKPOINTS_NANOS = Duration.ofMinutes(1).toNanos();
 
   private static final long LEAST_BYTES = 4 << 20;
-  private static final int LOWEST_PRIORITY = 19;
 
   private final Path folder;
   private final LongSupplier nanoTime;
@@ -59,7 +57,7 @@ public final class SpareSpace {
   public void tick(RocksTable table) {
     if (nanoTime.getAsLong() - checkedNanos >= CHECK_EVERY_NANOS) {
       checkedNanos = nanoTime.getAsLong();
-      table.reclaim(nanoTime, SpareSpace::runOnAnIdleCore, this::checkpointIfWorthwhile);
+      table.reclaim(nanoTime, this::checkpointIfWorthwhile);
     }
   }
 
@@ -109,18 +107,5 @@ public final class SpareSpace {
 
   private static boolean holdsRows(Path file) {
     return file.toString().endsWith(".sst");
-  }
-
-  /** As RocksDB's own merges do. A thread cannot get its priority back, so each is used once. */
-  private static void runOnAnIdleCore(Runnable merge) {
-    Runnable gently =
-        () -> {
-          // Under a simulated scheduler, all threads share one of the system's.
-          if (!Thread.currentThread().isVirtual()) {
-            Niceness.set(Niceness.idOfThisThread(), LOWEST_PRIORITY);
-          }
-          merge.run();
-        };
-    Thread.ofPlatform().name("table-merger").daemon().start(gently);
   }
 }

@@ -11,6 +11,7 @@ import io.tenure.wire.OutboxHead;
 import io.tenure.wire.StateKeys;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -68,7 +69,9 @@ final class AlarmIndex {
     if (commit.deletesObject()) {
       lease.alarmMillis = 0;
     }
-    for (Entry write : commit.systemWrites()) {
+    List<Entry> writes = commit.systemWrites();
+    for (int i = 0; i < writes.size(); i++) {
+      Entry write = writes.get(i);
       if (write.getKey().equals(StateKeys.ALARMS)) {
         lease.alarmMillis =
             write.hasValue() ? write.getValue().asReadOnlyByteBuffer().getLong() : 0;

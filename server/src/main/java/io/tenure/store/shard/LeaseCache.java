@@ -76,6 +76,8 @@ final class LeaseCache {
     if (slot < 0) {
       return null;
     }
+    key.cachedSlot = slot;
+    key.cachedRow = rows[slot];
     LONGS.set(rows[slot], USED_AT, ++uses);
     return rows[slot];
   }
@@ -113,26 +115,34 @@ final class LeaseCache {
   }
 
   void put(LeaseKey key, byte[] value, int from, int to) {
-    int slot = find(key);
+    int slot = isWhereItWas(key) ? key.cachedSlot : find(key);
     int bytes = KEY + key.size + to - from;
     if (slot < 0) {
       if (size > rows.length / 2 && rows.length < MOST_SLOTS && wouldFitWhenFull()) {
         grow();
       }
       slot = take(key.hash);
+      // A key may still point at the row that had this slot, so that array is not used again.
+      usedBytes -= bytesOf(rows[slot]);
+      rows[slot] = null;
     }
     if (rows[slot] == null || rows[slot].length < bytes) {
       usedBytes -= bytesOf(rows[slot]);
       rows[slot] = new byte[bytes + SPARE_BYTES];
       usedBytes += bytesOf(rows[slot]);
+      INTS.set(rows[slot], KEY_BYTES, key.size);
+      System.arraycopy(key.bytes, 0, rows[slot], KEY, key.size);
     }
     byte[] row = rows[slot];
-    INTS.set(row, KEY_BYTES, key.size);
     INTS.set(row, VALUE_BYTES, to - from);
     LONGS.set(row, USED_AT, ++uses);
-    System.arraycopy(key.bytes, 0, row, KEY, key.size);
     System.arraycopy(value, from, row, KEY + key.size, to - from);
     trim();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An array has one key for life.
+  private boolean isWhereItWas(LeaseKey key) {
+    return key.cachedRow != null && rows[key.cachedSlot] == key.cachedRow;
   }
 
   private boolean wouldFitWhenFull() {

@@ -20,6 +20,14 @@ final class LeaseKey implements Comparable<LeaseKey> {
 
   int hash;
 
+  /** Where the {@link LeaseCache} last had its row. That is null until it has been found there. */
+  byte[] cachedRow;
+
+  int cachedSlot;
+
+  private int storedHash;
+  private boolean hasStoredHash;
+
   private String object;
 
   static LeaseKey of(String object) {
@@ -46,6 +54,8 @@ final class LeaseKey implements Comparable<LeaseKey> {
       mixed = Hashes.mix(mixed ^ (long) LONGS.get(bytes, at));
     }
     hash = (int) mixed;
+    hasStoredHash = false;
+    cachedRow = null;
     object = null;
   }
 
@@ -63,6 +73,15 @@ final class LeaseKey implements Comparable<LeaseKey> {
   @Override
   public int compareTo(LeaseKey other) {
     return Arrays.compare(bytes, 0, size, other.bytes, 0, other.size);
+  }
+
+  /** The hash with which the object's series begin. */
+  int storedHash() {
+    if (!hasStoredHash) {
+      storedHash = (int) Hashes.of(bytes, size);
+      hasStoredHash = true;
+    }
+    return storedHash;
   }
 
   boolean is(byte[] name, int from, int to) {

@@ -13,7 +13,11 @@ final class OpenLeases {
   /** The first {@link #count} are open, and at least one more is spare. */
   private final List<OpenLease> leases = new ArrayList<>(List.of(new OpenLease()));
 
-  private Map<LeaseKey, OpenLease> byName = new HashMap<>();
+  /** The first lease with each hash. */
+  private final OpenLease[] slots = new OpenLease[MOST_KEPT];
+
+  /** Those whose slot was taken. Users choose the names, and could make that all of them. */
+  private Map<LeaseKey, OpenLease> others = new HashMap<>();
 
   private int count;
 
@@ -39,9 +43,14 @@ final class OpenLeases {
 
   private OpenLease findOrTakeSpare() {
     OpenLease spare = leases.get(count);
-    OpenLease found = byName.putIfAbsent(spare.key, spare);
-    if (found != null) {
-      return found;
+    OpenLease first = slots[slotOf(spare)];
+    if (first == null) {
+      slots[slotOf(spare)] = spare;
+    } else {
+      OpenLease found = first.key.equals(spare.key) ? first : others.putIfAbsent(spare.key, spare);
+      if (found != null) {
+        return found;
+      }
     }
     spare.isLoaded = false;
     spare.isChanged = false;
@@ -51,13 +60,19 @@ final class OpenLeases {
     return spare;
   }
 
+  private static int slotOf(OpenLease lease) {
+    return lease.key.hash & (MOST_KEPT - 1);
+  }
+
   void clear() {
+    for (int i = 0; i < count; i++) {
+      slots[slotOf(leases.get(i))] = null;
+    }
     if (count >= MOST_KEPT) {
       leases.subList(MOST_KEPT, leases.size()).clear();
-      // A map that is cleared stays as large as it ever was, and takes that long to clear again.
-      byName = new HashMap<>();
     }
-    byName.clear();
+    // A map that is cleared stays as large as it ever was, and takes that long to clear again.
+    others = others.isEmpty() ? others : new HashMap<>();
     count = 0;
   }
 }

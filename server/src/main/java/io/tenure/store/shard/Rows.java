@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import io.tenure.kv.Row;
 import io.tenure.kv.Table;
 import io.tenure.wire.CommitKey;
-import io.tenure.wire.Hashes;
 import io.tenure.wire.Keys;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -230,7 +229,7 @@ final class Rows {
    * one block, compression stores the text once.
    */
   private static Row series(Row row, char kind, LeaseKey object) {
-    row.addByte(SERIES).addInt((int) Hashes.of(object.bytes, object.size)).addShort(object.size);
+    row.addByte(SERIES).addInt(object.storedHash()).addShort(object.size);
     return object.addTo(row).addByte(kind).endSeries();
   }
 

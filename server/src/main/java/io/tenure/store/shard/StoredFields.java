@@ -16,8 +16,7 @@ final class StoredFields {
 
   static void addNumber(Row row, int field, long value) {
     if (value != 0) {
-      addVarint(row, field << 3 | WIRETYPE_VARINT);
-      addVarint(row, value);
+      row.addVarints(field << 3 | WIRETYPE_VARINT, value);
     }
   }
 
@@ -27,23 +26,13 @@ final class StoredFields {
 
   static void addFixed(Row row, int field, long value) {
     if (value != 0) {
-      addVarint(row, field << 3 | WIRETYPE_FIXED64);
-      row.addLong(Long.reverseBytes(value));
+      row.addVarint(field << 3 | WIRETYPE_FIXED64).addLong(Long.reverseBytes(value));
     }
   }
 
   static void addBytes(Row row, int field, byte[] bytes, int from, int to) {
     if (from < to) {
-      addVarint(row, field << 3 | WIRETYPE_LENGTH_DELIMITED);
-      addVarint(row, to - from);
-      row.add(bytes, from, to);
+      row.addVarints(field << 3 | WIRETYPE_LENGTH_DELIMITED, to - from).add(bytes, from, to);
     }
-  }
-
-  private static void addVarint(Row row, long value) {
-    for (; (value & ~0x7fL) != 0; value >>>= 7) {
-      row.addByte((int) value | 0x80);
-    }
-    row.addByte((int) value);
   }
 }

@@ -212,7 +212,7 @@ final class WriteCosts {
         loggedBytes / writes,
         cpuNanosOf("table-writer") / 1e3 / writes,
         cpuNanosOf("rocksdb:high") / 1e3 / writes,
-        (cpuNanosOf("rocksdb:low") + cpuNanosOf("rocksdb:bottom")) / 1e3 / writes);
+        cpuNanosOf("table-merger") / 1e3 / writes);
     double lateWrites = REPORT_SECONDS * WRITES_PER_SECOND;
     System.out.printf(
         Locale.ROOT,
