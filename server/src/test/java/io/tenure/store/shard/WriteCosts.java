@@ -234,8 +234,9 @@ final class WriteCosts {
     System.out.printf(Locale.ROOT, "a lookup of a %s key: %.1f us%n", label, micros);
   }
 
+  /** What the process has given the disk to write. */
   private static long writtenBytes() throws IOException {
-    return Long.parseLong(Files.readAllLines(Path.of("/proc/self/io")).get(1).split(" ", -1)[1]);
+    return Long.parseLong(Files.readAllLines(Path.of("/proc/self/io")).get(5).split(" ", -1)[1]);
   }
 
   private static long cpuNanosOf(String threadName) {
