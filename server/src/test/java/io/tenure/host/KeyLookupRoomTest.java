@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.loop.ManualLoop;
+import io.tenure.runtime.Turns;
 import io.tenure.wire.Call;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyRecord;
@@ -22,7 +23,7 @@ class KeyLookupRoomTest {
   private final StubbedHost host =
       new StubbedHost(
           loop,
-          (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get())),
+          Turns.unwatchedOn(loop),
           IdleRelease.after(Duration.ofHours(1)),
           1 << 30,
           reply -> replies.add(reply.getStatus()));
