@@ -17,6 +17,7 @@ import io.tenure.wire.ShareTables;
 import io.tenure.wire.Shares;
 import io.tenure.wire.Timeouts;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,6 +37,8 @@ public final class Layout {
   public static final int MAP_GROUP = 0;
   public static final int UNKNOWN_DISTANCE = Integer.MAX_VALUE;
 
+  private record GroupFromRegion(int group, String region) {}
+
   private final ClusterMap map;
   private final Timeouts timeouts;
   private final GeneratedNames generatedNames;
@@ -45,8 +48,13 @@ public final class Layout {
   private final Map<String, List<Group>> openShards = new TreeMap<>();
   private final Map<Integer, Group> retiredShards = new HashMap<>();
   private final ShareRoutes shareRoutes;
+
+  /** In order. A host asks for every call. */
+  private final int[] shardIds;
+
   private final List<Group> partitions = new ArrayList<>();
   private final Map<Integer, Crew> crews = new ConcurrentHashMap<>();
+  private final Map<GroupFromRegion, List<String>> replicaOrders = new ConcurrentHashMap<>();
   private final NavigableMap<String, List<NodeInfo>> nodesByRegion = new TreeMap<>();
 
   public Layout(ClusterMap map) {
@@ -66,6 +74,12 @@ public final class Layout {
         openShards.computeIfAbsent(group.getHome(), _ -> new ArrayList<>()).add(group);
       }
     }
+    this.shardIds =
+        groups.values().stream()
+            .filter(group -> group.getKind() == Group.Kind.SHARD)
+            .mapToInt(Group::getId)
+            .sorted()
+            .toArray();
     for (Group retired : map.getRetiredShardsList()) {
       retiredShards.put(retired.getId(), retired);
       // A retired shard stays a home if it ever was one, so edges still guess old names right.
@@ -137,7 +151,7 @@ public final class Layout {
   }
 
   public boolean isShard(int id) {
-    return group(id).getKind() == Group.Kind.SHARD;
+    return Arrays.binarySearch(shardIds, id) >= 0;
   }
 
   public boolean hasRetired(int shard) {
@@ -289,6 +303,17 @@ public final class Layout {
     return comparing((String region) -> !region.equals(shard.getHome()))
         .thenComparing(region -> !region.equals(shard.getRefuge()))
         .thenComparingInt(region -> roundTripMillis(shard.getHome(), region));
+  }
+
+  /** Learners win a tie, since one stands beside a member only if that is silent or still empty. */
+  public List<String> replicasNearest(String region, int group) {
+    return replicaOrders.computeIfAbsent(
+        new GroupFromRegion(group, region),
+        _ -> {
+          List<String> replicas = new ArrayList<>(group(group).getLearnersList());
+          replicas.addAll(group(group).getMembersList());
+          return nearestFirst(region, replicas);
+        });
   }
 
   public List<String> nearestFirst(String region, List<String> candidates) {

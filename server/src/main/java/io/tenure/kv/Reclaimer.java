@@ -26,7 +26,7 @@ final class Reclaimer {
   /**
    * Rows may have been replaced once the files are so many times as large as at the last survey.
    */
-  private static final double GROWTH_PER_SURVEY = 1.25;
+  private static final double GROWTH_PER_SURVEY = 1.5;
 
   private static final long LEAST_DEAD_BYTES = 4 << 20;
   private static final long LEAST_REST_NANOS = Duration.ofMinutes(3).toNanos();
@@ -146,7 +146,8 @@ final class Reclaimer {
     }
     long startedNanos = System.nanoTime();
     long beforeBytes = database.lastingBytes();
-    if (WriteBehind.await(CompletableFuture.supplyAsync(() -> database.runs().tryToMergeAll(), merger))) {
+    if (WriteBehind.await(
+        CompletableFuture.supplyAsync(() -> database.runs().tryToMergeAll(), merger))) {
       mergeTookNanos = Math.max(1, System.nanoTime() - startedNanos);
       mergeEndedNanos = nowNanos + mergeTookNanos;
       deadShare = 0;

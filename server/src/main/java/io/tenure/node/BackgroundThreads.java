@@ -27,8 +27,13 @@ import java.util.regex.Pattern;
  * <p>Linux lets a running thread finish its slice of some milliseconds, and a write meets that wait
  * at each of its dozen changes of thread. A thread in the batch class never interrupts another, and
  * since Linux 6.12 one that asks for a long slice is interrupted by any with a shorter one. Their
- * share of the CPU stays as it is, so an overloaded node still collects and flushes in time. Only
- * the merges of tables get no more than what others leave.
+ * share of the CPU stays as it is, so an overloaded node still collects and flushes in time.
+ *
+ * <p>The merges of tables get only what others leave, since they may be minutes late.
+ *
+ * <p>The optimising compiler gets a smaller share too. It has most to do just after a start or a
+ * loss, when calls need every core. It still runs at full speed on a core that is idle, and on a
+ * full node its share is enough to finish. See journal/compiling-beside-calls.md.
  *
  * <p>The JVM and RocksDB start most of these threads, so they are found by name. See
  * journal/the-tail-at-peak.md.
@@ -36,7 +41,14 @@ import java.util.regex.Pattern;
 final class BackgroundThreads {
   private static final Pattern NAMES =
       Pattern.compile(
-          "\\d+ \\((ZWorker|C[12] Compiler|table-writer|table-merger|rocksdb:high|heap-pages)");
+          "\\d+ \\((ZWorker|C[12] Compiler|table-(writer|merger|reclaimer)|rocksdb:high|heap-pages)");
+  private static final String MERGER = "(table-merger";
+  private static final String OPTIMISER = "(C2 Compiler";
+
+  /** Such a thread gets a tenth of what another gets on the same core. */
+  static final int OPTIMISER_NICENESS = 10;
+
+  private static final int MOST_NICENESS = 19;
   private static final File TASKS = new File("/proc/self/task");
   private static final Duration LOOK_INTERVAL = Duration.ofSeconds(2);
   private static final Duration SLICE = Duration.ofMillis(5);
@@ -46,7 +58,6 @@ final class BackgroundThreads {
       Map.of("Linux amd64", 314, "Linux aarch64", 274)
           .getOrDefault(System.getProperty("os.name") + " " + System.getProperty("os.arch"), 0);
 
-  private static final int LOWEST_PRIORITY = 19;
   private static final int SCHED_OTHER = 0;
   static final int SCHED_BATCH = 3;
 
@@ -57,7 +68,7 @@ final class BackgroundThreads {
   private static final int SLICE_AT = 24;
 
   // The fields of a thread's stat file, counted from the one after its name.
-  private static final int NICENESS_FIELD = 16;
+  static final int NICENESS_FIELD = 16;
   static final int POLICY_FIELD = 38;
 
   private final MethodHandle systemCall =
@@ -94,8 +105,11 @@ final class BackgroundThreads {
     try {
       String stat = Files.readString(TASKS.toPath().resolve(id, "stat"), ISO_8859_1);
       if (NAMES.matcher(stat).lookingAt() && field(stat, POLICY_FIELD) == SCHED_OTHER) {
-        boolean merges = stat.contains("(table-merger)");
-        giveWay(Long.parseLong(id), merges ? LOWEST_PRIORITY : field(stat, NICENESS_FIELD));
+        int added =
+            stat.contains(MERGER)
+                ? MOST_NICENESS
+                : stat.contains(OPTIMISER) ? OPTIMISER_NICENESS : 0;
+        giveWay(Long.parseLong(id), Math.min(field(stat, NICENESS_FIELD) + added, MOST_NICENESS));
       }
     } catch (IOException _) {
       // The thread has ended.

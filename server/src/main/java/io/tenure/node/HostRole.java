@@ -14,6 +14,7 @@ import io.tenure.edge.routing.Hints;
 import io.tenure.host.Host;
 import io.tenure.host.HostDispatcher;
 import io.tenure.host.ResultRouter;
+import io.tenure.host.lease.Starvation;
 import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.loop.Loop;
@@ -30,6 +31,7 @@ import io.tenure.wire.Address;
 import io.tenure.wire.CallRate;
 import io.tenure.wire.ObjectUse;
 import io.tenure.wire.Role;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,18 +49,19 @@ final class HostRole {
   private static final Logger log = LoggerFactory.getLogger(HostRole.class);
 
   /** About a fiftieth of the heap, once objects have called so many others. */
-  private static final long HINTS = Math.min(400_000, Runtime.getRuntime().maxMemory() / 12_500);
+  private static final long HINTS = Math.min(1_200_000, Runtime.getRuntime().maxMemory() / 3300);
 
   private record Running(Host host, HostLoop loop, Mailbox mailbox) {}
 
   private final LoadedCode code;
   private final HostLoops loops;
   private final CodeRepair repair;
-  private final Starvation starvation = new Starvation();
   private final List<Running> running = new ArrayList<>();
 
   /** It runs on the first loop, and serves all of them. */
   private CodeFollower follower;
+
+  private volatile Starvation.State starvation = Starvation.State.WELL;
 
   HostRole(
       NodeOptions options,
@@ -75,7 +78,7 @@ final class HostRole {
     long loopBytes = own.objectBytes(options.roles.size() == 1) / threads;
     Address address = Address.host(options.id);
     var buffers = HostBudgets.of(Runtime.getRuntime().maxMemory(), wiring.memory);
-    var hints = new Hints(HINTS);
+    var hints = new Hints(HINTS, new SecureRandom().nextLong());
     var laneBudgets = Budgets.ofHeap();
     var results = new ResultRouter(threads);
     var rollCall = new RollCall(threads);
@@ -143,7 +146,7 @@ final class HostRole {
       it.loop()
           .every(
               Duration.ofMillis(250),
-              () -> it.host().standAside(impairment().isPresent() || it.host().lacksCode()));
+              () -> it.host().standAside(repair.impairment().isPresent() || it.host().lacksCode()));
     }
     wiring.transport.register(
         address, new HostDispatcher(running.stream().map(Running::mailbox).toList(), results));
@@ -161,12 +164,30 @@ final class HostRole {
 
   /** This is no obstacle: the node goes on serving, and all nodes may be impaired at once. */
   Optional<String> impairment() {
-    return repair.impairment().or(starvation::complaint);
+    return repair
+        .impairment()
+        .or(
+            () ->
+                switch (starvation) {
+                  case WELL -> Optional.empty();
+                  case STARVED -> Optional.of("this host gets almost no CPU");
+                  case STANDING_ASIDE ->
+                      Optional.of(
+                          "this host gets almost no CPU, so it leaves its objects to other hosts");
+                });
   }
 
-  /** The loop must keep its thread. The host's own loops do not, least of all when they starve. */
-  void watchForStarvationOn(Loop loop) {
-    loop.every(Duration.ofSeconds(1), starvation::look);
+  /** The loop must run no object code, whose slowness says nothing about the machine. */
+  void watchForStarvation(Wiring wiring, Loop loop) {
+    wiring.start(
+        Address.starvation(wiring.self.getId()),
+        loop,
+        context -> new Starvation(context, new CoreProbe(loop), this::starvationChanged));
+  }
+
+  private void starvationChanged(Starvation.State state) {
+    starvation = state;
+    running.forEach(it -> it.loop().execute(() -> it.host().setStarvation(state)));
   }
 
   /** Begins to give up every object. The result says whether that is done. */

@@ -20,9 +20,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What a leader does besides leading, for one term: it hands over to home, makes way when it is
- * stuck, unable to save, still applying its log, cut off or on its way out, and brings the voters
- * into line with the map. It also drops a voter that has long been silent: see {@link TwoVoters}.
- * Only the raft loop runs it.
+ * stuck, slow, unable to save, still applying its log, cut off or on its way out, and brings the
+ * voters into line with the map. It also drops a voter that has long been silent: see {@link
+ * TwoVoters}. Only the raft loop runs it.
  */
 final class LeaderDuties {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderDuties.class);
@@ -52,6 +52,7 @@ final class LeaderDuties {
   private final long electedAtIndex;
 
   private final PeerAnswers peers;
+  private final LeadersLag lag;
   private final CheckQuorum checkQuorum;
   private final SilentVoters silence;
   private final long shrinkAfterNanos;
@@ -59,6 +60,11 @@ final class LeaderDuties {
   private final LearnerReplication learners;
   private long idleUntilNanos;
   private long stuckSinceNanos;
+  private long slowUntriedFromNanos;
+
+  /** Who could take over from it, best first. Empty unless it is behind, and free to hand over. */
+  private List<ReplicaId> relievers = List.of();
+
   private long confirmedRevision;
 
   /** The last time at which no voter was known to be stopping. */
@@ -74,6 +80,7 @@ final class LeaderDuties {
     this.electedNanos = nowNanos;
     this.electedAtIndex = engine.raft.log().end().index();
     this.peers = new PeerAnswers(self, term, engine.lastApplied(), nowNanos);
+    this.lag = new LeadersLag(electedAtIndex, nowNanos);
     this.checkQuorum = new CheckQuorum(self.node(), engine.electionNanos, nowNanos);
     this.silence = new SilentVoters(nowNanos);
     this.shrinkAfterNanos = engine.context.shared().settings().shrinkAfter().toNanos();
@@ -81,6 +88,7 @@ final class LeaderDuties {
     this.learners = new LearnerReplication(engine);
     idleUntilNanos = nowNanos;
     stuckSinceNanos = nowNanos;
+    slowUntriedFromNanos = nowNanos;
     beforeStopNanos = nowNanos;
   }
 
@@ -99,6 +107,8 @@ final class LeaderDuties {
   void heard(ReplicaId peer, Answer answer, long nowNanos) {
     peers.heard(peer, answer, nowNanos);
     silence.heard(peer);
+    // On a very slow node, the next tick may be long in coming.
+    makeWayIfSlow(nowNanos);
   }
 
   /** However late the reply is, the peer is there. But one that cannot save is as good as lost. */
@@ -110,7 +120,7 @@ final class LeaderDuties {
   }
 
   /**
-   * Returns the nodes to probe. When all is as it should be, there are none.
+   * Returns the nodes to probe. When all is calm and as it should be, there are none.
    *
    * @param heardRevision the newest revision of the map that any peer has reported since this start
    */
@@ -119,6 +129,14 @@ final class LeaderDuties {
     Standing own = engine.standing(placement.wantedVoters());
     checkQuorum.tick(nowNanos);
     peers.tick(engine.lastApplied(), nowNanos);
+    lag.tick(
+        own.log().index(),
+        engine.lastApplied(),
+        engine.context.runner().messageWaitNanos(),
+        nowNanos);
+    if (lag.callsForErrands()) {
+      engine.errands.keepRunning();
+    }
     silence.tick(peersAmong(own.voters()), nowNanos);
     if (own.voters().stream().noneMatch(it -> orderlyStop.isStopping(it, nowNanos))) {
       beforeStopNanos = nowNanos;
@@ -145,21 +163,30 @@ final class LeaderDuties {
     }
     boolean stuck = engine.isStuck();
     boolean isReplaying = !engine.servesIn(term) && nowNanos - electedNanos >= REPLAY_NANOS;
+    relievers = List.of();
     if (stuck) {
       makeWay(placement, nowNanos);
     } else {
       stuckSinceNanos = nowNanos;
       if (isReplaying) {
         makeWayForQuicker(placement, own, nowNanos);
-      } else if (!voters.isEmpty() && aim == null && nowNanos - idleUntilNanos >= 0) {
-        improve(placement, voters, asMapped, nowNanos);
+      } else if (!voters.isEmpty() && aim == null) {
+        if (lag.hasLongBeenBehind()) {
+          relievers = placement.wantedVoters().stream().filter(voters::contains).toList();
+          makeWayIfSlow(nowNanos);
+        }
+        if (nowNanos - idleUntilNanos >= 0) {
+          improve(placement, voters, asMapped, nowNanos);
+        }
       }
     }
+
     Set<String> toProbe = new LinkedHashSet<>(nodesOf(betters(placement)));
     boolean missesAVoter =
         !silence.silentFor(Math.min(shrinkAfterNanos / 2, MISSED_AFTER_NANOS)).isEmpty();
     if (stuck
         || isReplaying
+        || lag.callsForErrands()
         || !asMapped
         || missesAVoter
         || engine.context.cannotSave()
@@ -216,6 +243,26 @@ final class LeaderDuties {
           engine.context.group(),
           self,
           heir.get());
+    }
+  }
+
+  /**
+   * A backlog alone is no reason, since an heir would get the same load. This replica must also be
+   * far slower than the heir at the same small work.
+   */
+  private void makeWayIfSlow(long nowNanos) {
+    if (relievers.isEmpty() || engine.term() != term || nowNanos - slowUntriedFromNanos < 0) {
+      return;
+    }
+    long errandNanos = engine.errands.usualNanos();
+    Optional<ReplicaId> heir = peers.firstFarQuicker(errandNanos, relievers, nowNanos);
+    if (heir.isPresent() && handOver(heir.get(), "it is too slow to keep up", nowNanos)) {
+      engine
+          .context
+          .shared()
+          .probation()
+          .begin(errandNanos, peers.errandNanosOf(heir.get()), nowNanos);
+      slowUntriedFromNanos = nowNanos + 2 * engine.electionNanos;
     }
   }
 

@@ -20,6 +20,15 @@ public final class Hashes {
     return mix(hash);
   }
 
+  /** The same for so many characters. */
+  public static long of(char[] text, int start, int length) {
+    long hash = FNV_BASIS;
+    for (int i = start; i < start + length; i++) {
+      hash = (hash ^ text[i]) * FNV_PRIME;
+    }
+    return mix(hash);
+  }
+
   /** The same for text that is the first so many bytes of some UTF-8. */
   public static long of(byte[] text, int length) {
     long hash = FNV_BASIS;
@@ -39,6 +48,20 @@ public final class Hashes {
       hash = Long.rotateLeft((hash ^ text.charAt(i)) * 0x9e3779b97f4a7c15L, 29);
     }
     return mix(hash);
+  }
+
+  /** Another such hash, of the first so many bytes. */
+  public static long salted(long salt, byte[] bytes, int length) {
+    long hash = salt + length;
+    int at = 0;
+    for (; at <= length - Long.BYTES; at += Long.BYTES) {
+      hash = mix(hash ^ PartBuffer.longAt(bytes, at));
+    }
+    long tail = 0;
+    for (; at < length; at++) {
+      tail = tail << Byte.SIZE | Byte.toUnsignedLong(bytes[at]);
+    }
+    return mix(hash ^ tail);
   }
 
   /** The finishing step of SplitMix64: every bit of the input reaches every bit of the output. */

@@ -5,11 +5,11 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
+import io.tenure.edge.Answerable;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.payload.BytesJson;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -21,8 +21,9 @@ final class RawBytes {
   static final AsciiString BODY = AsciiString.cached("tenure-body");
 
   private static final String TYPE = "application/octet-stream";
-  private static final String FIRST_LINES =
-      EncodedResponse.firstLines(200, TYPE) + "x-content-type-options: nosniff\r\n";
+  private static final byte[] FIRST_LINES =
+      EncodedResponse.bytesOf(
+          EncodedResponse.firstLines(200, TYPE) + "x-content-type-options: nosniff\r\n");
 
   private RawBytes() {}
 
@@ -51,7 +52,7 @@ final class RawBytes {
   }
 
   /** What takes the result of this request. */
-  static Consumer<Result> expectAnswer(HttpHeaders headers, HttpConnection client) {
+  static Answerable expectAnswer(HttpHeaders headers, HttpConnection client) {
     return headers.get(HttpHeaderNames.ACCEPT, "").contains(TYPE)
         ? client.expectAnswer(result -> answer(result, client))
         : client.expectAnswer();
@@ -62,7 +63,7 @@ final class RawBytes {
     if (bytes == null) {
       client.answer(result);
     } else {
-      client.answer(result, FIRST_LINES + Responses.ownerLines(result), bytes);
+      client.answer(result, EncodedResponse.of(FIRST_LINES, result, bytes));
     }
   }
 }

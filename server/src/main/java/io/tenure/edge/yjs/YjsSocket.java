@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
@@ -168,7 +169,7 @@ final class YjsSocket extends Socket {
   }
 
   @Override
-  protected void receive(byte[] text, CallerInfo caller) {
+  protected void receive(ByteBuf text, CallerInfo caller) {
     close(Code.BAD_REQUEST, "frames are binary here");
   }
 

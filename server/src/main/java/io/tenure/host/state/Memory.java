@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.tenure.cluster.Context;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /**
  * Keeps what a host's activations hold within its budget, at the cost of those that were called
@@ -14,6 +15,9 @@ public final class Memory {
   private static final long WARM_NANOS = Duration.ofSeconds(2).toNanos();
   private static final int SAMPLE = 8;
   private static final double MOST_FOR_LEASES = 0.75;
+
+  /** Does what {@link #makeRoom} does. */
+  public final BooleanSupplier roomMaker = this::makeRoom;
 
   private final Context context;
   private final MemoryBudget budget;

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
  * The metrics of one method of one type. They are kept at the host, and not at the edge, because
@@ -37,10 +38,12 @@ public final class MethodMeters {
   /** Finds the meters of a method that is known to exist, and registers them at its first call. */
   public static final class Index {
     private final MeterRegistry registry;
+    private final LongSupplier clock;
     private final Map<String, Map<String, MethodMeters>> byType = new HashMap<>();
 
-    public Index(MeterRegistry registry) {
+    public Index(MeterRegistry registry, LongSupplier clock) {
       this.registry = registry;
+      this.clock = clock;
     }
 
     /** Passes the times that have been gathered on to the registry. */
@@ -52,7 +55,7 @@ public final class MethodMeters {
       Map<String, MethodMeters> byMethod = byType.computeIfAbsent(type, _ -> new HashMap<>());
       MethodMeters meters = byMethod.get(method);
       if (meters == null) {
-        meters = new MethodMeters(registry, type, method);
+        meters = new MethodMeters(registry, clock, type, method);
         byMethod.put(method, meters);
       }
       return meters;
@@ -61,11 +64,12 @@ public final class MethodMeters {
 
   private final MeterRegistry registry;
   private final Tags tags;
+  private final String kind;
   private final Timer waits;
   private final Counter turnSeconds;
   private final Map<Status, Counter> outcomes = new EnumMap<>(Status.class);
 
-  private final String kind;
+  private final LongSupplier clock;
 
   /**
    * All loops share the registry's meters, so times are gathered here and passed on many at once.
@@ -73,9 +77,11 @@ public final class MethodMeters {
   private final long[] gatheredWaitNanos = new long[MOST_GATHERED_WAITS];
 
   private int gatheredWaits;
+  private int gatheredSuccesses;
   private long gatheredTurnNanos;
 
-  private MethodMeters(MeterRegistry registry, String type, String method) {
+  private MethodMeters(MeterRegistry registry, LongSupplier clock, String type, String method) {
+    this.clock = clock;
     this.kind = type + "." + method;
     this.registry = registry;
     this.tags = Tags.of("type", type, "method", method);
@@ -94,21 +100,34 @@ public final class MethodMeters {
     return kind;
   }
 
+  /** The clock by which waits are measured. */
+  public long nanoTime() {
+    return clock.getAsLong();
+  }
+
   public void turnTook(long nanos) {
     gatheredTurnNanos += nanos;
   }
 
   public void replied(Status status, long waitNanos) {
-    if (!NOT_ANSWERS.contains(status)) {
+    if (status == Status.OK) {
+      gatheredSuccesses++;
+    } else if (NOT_ANSWERS.contains(status)) {
+      return;
+    } else {
       counterOf(status).increment();
-      gatheredWaitNanos[gatheredWaits++] = waitNanos;
-      if (gatheredWaits == MOST_GATHERED_WAITS) {
-        flush();
-      }
+    }
+    gatheredWaitNanos[gatheredWaits++] = waitNanos;
+    if (gatheredWaits == MOST_GATHERED_WAITS) {
+      flush();
     }
   }
 
   private void flush() {
+    if (gatheredSuccesses > 0) {
+      counterOf(Status.OK).increment(gatheredSuccesses);
+      gatheredSuccesses = 0;
+    }
     while (gatheredWaits > 0) {
       waits.record(gatheredWaitNanos[--gatheredWaits], NANOSECONDS);
     }
