@@ -64,6 +64,19 @@ class PartitionTest {
         .containsExactly(true, true, false);
   }
 
+  @Test
+  void thatEntryIsDroppedAndNoOtherNameComes_aRepeatedQuestionBringsThatToLight() {
+    partition.leaderChanged("store", 1);
+    create("counter/x", SHARD);
+    loop.runFor(1000);
+
+    create("counter/x", SHARD);
+
+    assertThat(proposed).hasSize(2);
+    partition.apply(1, proposed.getLast());
+    assertThat(sent).hasSize(2).allMatch(it -> ((Answer) it).hasDeclined());
+  }
+
   private void confirm(String object) {
     Question.Builder question = Question.newBuilder().setObject(object);
     question.setConfirmHome(Question.Plain.getDefaultInstance());
