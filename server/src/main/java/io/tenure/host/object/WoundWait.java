@@ -29,9 +29,10 @@ record WoundWait(Activation activation, TurnRunner runner, CallQueue waiting) {
 
   /**
    * A call that is about to time out is told why so much sooner, or a fifth of its time if that is
-   * less.
+   * less. It covers the time to the next check, the way to another region and back, a commit, and a
+   * caller whose clock has run fast during the wait.
    */
-  private static final long WARNING_NANOS = Duration.ofMillis(600).toNanos();
+  private static final long WARNING_NANOS = Duration.ofMillis(800).toNanos();
 
   /** Whether the call belongs to the holder or would wound it. Such a call is never shed. */
   boolean passesQueue(Request request) {
