@@ -73,8 +73,7 @@ final class Carrier {
   Carrier(LoopPool pool, String name) {
     this.pool = pool;
     this.name = name;
-    this.pace =
-        new PollPace(this::patienceNanos, () -> CpuLoad.current() == CpuLoad.LIGHT, clock.get());
+    this.pace = new PollPace(this::patienceNanos, CpuLoad::current, clock.get());
   }
 
   String name() {

@@ -30,10 +30,6 @@ public interface Loop extends Executor {
     return CpuLoad.MODERATE;
   }
 
-  default boolean hasSpareCpu() {
-    return cpuLoad() == CpuLoad.LIGHT;
-  }
-
   /** Runs the task after those already waiting. Any thread may call this. */
   @Override
   void execute(Runnable task);

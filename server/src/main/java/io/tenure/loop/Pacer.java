@@ -3,13 +3,14 @@ package io.tenure.loop;
 import java.time.Duration;
 
 /**
- * Runs a task when asked, but no more often than once in an interval. A lone request is served at
- * once, and a stream of them shares batches.
+ * Runs a task at the end of a pass when asked, but no more often than once in an interval. A lone
+ * request is served in its own pass, and a stream of them shares batches.
  */
 public final class Pacer {
   private final Loop loop;
   private final long intervalNanos;
   private final Runnable task;
+  private final EndOfPass running;
   private long lastRunNanos;
   private boolean requested;
 
@@ -17,24 +18,20 @@ public final class Pacer {
     this.loop = loop;
     this.intervalNanos = interval.toNanos();
     this.task = task;
+    this.running = new EndOfPass(loop, this::run);
     this.lastRunNanos = loop.nanoTime() - intervalNanos;
   }
 
   public void request() {
-    requestAfter(Duration.ZERO);
-  }
-
-  /** Unless it has been asked for already, the task waits at least this long for company. */
-  public void requestAfter(Duration least) {
     if (requested) {
       return;
     }
     requested = true;
-    long waitNanos = Math.max(least.toNanos(), lastRunNanos + intervalNanos - loop.nanoTime());
+    long waitNanos = lastRunNanos + intervalNanos - loop.nanoTime();
     if (waitNanos > 0) {
-      loop.after(waitNanos, this::run);
+      loop.after(waitNanos, running::request);
     } else {
-      loop.execute(this::run);
+      running.request();
     }
   }
 

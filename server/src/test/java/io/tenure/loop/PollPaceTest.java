@@ -1,7 +1,7 @@
 package io.tenure.loop;
 
-import static io.tenure.loop.PollPace.BUSY_PERIOD_NANOS;
-import static io.tenure.loop.PollPace.LONGEST_PERIOD_NANOS;
+import static io.tenure.loop.Cadence.LONGEST_PERIOD_NANOS;
+import static io.tenure.loop.Cadence.SHORT_PERIOD_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -12,14 +12,16 @@ class PollPaceTest {
   private long nowNanos = -70 * MILLISECOND;
   private long patienceNanos = 10 * MILLISECOND;
   private boolean hasSpareCpu;
-  private final PollPace pace = new PollPace(() -> patienceNanos, () -> hasSpareCpu, nowNanos);
+  private final PollPace pace =
+      new PollPace(
+          () -> patienceNanos, () -> hasSpareCpu ? CpuLoad.LIGHT : CpuLoad.MODERATE, nowNanos);
 
   @Test
   void answersWaitForTheNextPoll_onlyIfCallsAreSlowAndForAMillisecondAtMost() {
     assertThat(pace.taskWaitNanos()).isZero();
 
     longestPauseWithRequestsEvery(MILLISECOND / 5);
-    assertThat(pace.taskWaitNanos()).isEqualTo(BUSY_PERIOD_NANOS);
+    assertThat(pace.taskWaitNanos()).isEqualTo(SHORT_PERIOD_NANOS);
 
     patienceNanos = MILLISECOND / 2;
     assertThat(longestPauseWithRequestsEvery(MILLISECOND / 100)).isPositive();
@@ -46,7 +48,7 @@ class PollPaceTest {
   @Test
   void whenRequestsAreVeryMany_pausesAreShorter() {
     assertThat(longestPauseWithRequestsEvery(MILLISECOND / 100))
-        .isBetween(BUSY_PERIOD_NANOS * 3 / 4, BUSY_PERIOD_NANOS);
+        .isBetween(SHORT_PERIOD_NANOS * 3 / 4, SHORT_PERIOD_NANOS);
   }
 
   @Test

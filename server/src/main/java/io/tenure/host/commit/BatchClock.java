@@ -1,27 +1,19 @@
 package io.tenure.host.commit;
 
 import io.tenure.loop.Beat;
-import io.tenure.wire.BatchResult.Pace;
+import io.tenure.loop.Cadence;
+import io.tenure.loop.CommitCadence;
+import io.tenure.loop.CpuLoad;
 import java.time.Duration;
 
 /**
- * When a tenancy's batches leave. They keep the beat of the shard leader's clock, so that those of
- * all its hosts arrive together and share a log entry. Only speed depends on this, never safety.
+ * When a tenancy's batches leave. They keep the beat that the shard's leader names, on its clock,
+ * so that those of all its hosts arrive together and share a log entry. Without a beat, a batch
+ * leaves at the end of each pass. Only speed depends on this, never safety.
  */
 final class BatchClock {
-  /**
-   * A batch costs as much as some twenty commits, so only this many go out in the time that one
-   * takes. They are evenly spaced: a mere limit would let them bunch, and a commit wait a round
-   * trip.
-   */
-  private static final int BATCHES_PER_ROUND_TRIP = 8;
-
-  // About 1 ms and about 4.
-  static final long SHORTEST_BEAT_NANOS = 1 << 20;
-  static final long LONGEST_BEAT_NANOS = 1 << 22;
-
-  /** About 0.25 ms. A lone commit never waits for it, but a burst still shares its batches. */
-  static final long EAGER_BEAT_NANOS = 1 << 18;
+  /** A batch is due just before the beat, so that the pass which begins on the beat sends it. */
+  static final long LEAD_NANOS = 1 << 18;
 
   /** More than clocks drift apart between two answers. */
   private static final long DRIFT_NANOS = 2000;
@@ -29,53 +21,34 @@ final class BatchClock {
   /** A reading that is so far behind is of another leader's clock, or will soon be bettered. */
   private static final long OTHER_CLOCK_NANOS = Duration.ofMillis(10).toNanos();
 
-  private final BatchBackoff backoff;
-  private Beat beat = Beat.atMost(SHORTEST_BEAT_NANOS);
-  private Pace pace = Pace.USUAL;
+  /** A leader that names no beat cannot know whether this host has the CPU for small batches. */
+  private final CommitCadence own;
+
+  private Beat leadersBeat = Beat.NONE;
   private long leaderAheadNanos;
 
   BatchClock(long nowNanos) {
-    backoff = new BatchBackoff(nowNanos);
+    own = new CommitCadence(nowNanos);
   }
 
-  long untilNextBeatNanos(long nowNanos) {
-    long leaderNanos = nowNanos + leaderAheadNanos;
-    return beat.firstAfter(leaderNanos) - leaderNanos;
+  /** Notes a batch, and returns for how long the next one must wait. */
+  long sealed(int operations, CpuLoad cpu, long nowNanos) {
+    own.arrived(operations, /* senders= */ 1, cpu, nowNanos);
+    Beat beat = leadersBeat.isNone() ? own.beat() : leadersBeat;
+    long leaderNanos = nowNanos + leaderAheadNanos + LEAD_NANOS;
+    return beat.firstAtOrAfter(leaderNanos) - leaderNanos;
+  }
+
+  void heardBeat(long periodNanos) {
+    leadersBeat = Beat.atMost(Math.min(periodNanos, Cadence.LONGEST_PERIOD_NANOS));
   }
 
   /** The answer that travelled fastest shows the leader's clock best. */
-  void heardClock(long leaderNanos, long nowNanos) {
+  void answered(long tookNanos, long leaderNanos, long nowNanos) {
+    own.committed(tookNanos);
     long aheadNanos = leaderNanos - nowNanos;
     long lateNanos = leaderAheadNanos - aheadNanos;
     boolean wasSlow = lateNanos > DRIFT_NANOS && lateNanos < OTHER_CLOCK_NANOS;
     leaderAheadNanos = wasSlow ? leaderAheadNanos - DRIFT_NANOS : aheadNanos;
-  }
-
-  /** The leader cannot know whether this host has the CPU for many small batches. */
-  void heardPace(Pace wanted, boolean hasSpareCpu) {
-    pace = wanted == Pace.AT_ONCE && !hasSpareCpu ? Pace.USUAL : wanted;
-  }
-
-  /** {@code queuedNanos} is how much longer than usual the batch took. */
-  void answered(long tookNanos, long queuedNanos, long nowNanos) {
-    backoff.observe(queuedNanos, nowNanos);
-    beat = Beat.atMost(periodNanos(tookNanos));
-  }
-
-  private long periodNanos(long tookNanos) {
-    // Half as much again, since a beat rounds down.
-    long partNanos = tookNanos / BATCHES_PER_ROUND_TRIP * 3 / 2;
-
-    return switch (pace) {
-      case AT_ONCE -> EAGER_BEAT_NANOS;
-      // Its entries are well filled, so a slower beat would spare it little.
-      case QUICK ->
-          Math.clamp(
-              partNanos, SHORTEST_BEAT_NANOS, LONGEST_BEAT_NANOS / (backoff.isNeeded() ? 1 : 2));
-      case USUAL, UNRECOGNIZED ->
-          backoff.isNeeded() && tookNanos >= 2 * BatchBackoff.BEAT_NANOS
-              ? BatchBackoff.BEAT_NANOS
-              : Math.clamp(partNanos, SHORTEST_BEAT_NANOS, LONGEST_BEAT_NANOS);
-    };
   }
 }

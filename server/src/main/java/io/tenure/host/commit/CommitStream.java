@@ -8,7 +8,6 @@ import io.tenure.loop.Pacer;
 import io.tenure.runtime.Limits;
 import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
-import io.tenure.wire.BatchResult.Pace;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.Operation;
@@ -179,8 +178,7 @@ public final class CommitStream {
     assert inFlight.isEmpty() == (window.unansweredBytes() == 0)
         : "the window counts just the batches in flight";
     delay.add(tookNanos, lastProgressNanos);
-    batchClock.heardClock(leaderNanos, lastProgressNanos);
-    batchClock.answered(tookNanos, delay.extraNanos(), lastProgressNanos);
+    batchClock.answered(tookNanos, leaderNanos, lastProgressNanos);
     return sent.firstSent();
   }
 
@@ -197,8 +195,8 @@ public final class CommitStream {
     openIsAwaited = false;
   }
 
-  public void keepPace(Pace pace) {
-    batchClock.heardPace(pace, context.loop().hasSpareCpu());
+  public void keepBeat(long periodNanos) {
+    batchClock.heardBeat(periodNanos);
   }
 
   /** A batch or its answer has probably gone missing. */
@@ -267,7 +265,9 @@ public final class CommitStream {
   private void sealIfAwaited() {
     if (openIsAwaited) {
       lastAwaitedNanos = context.nanoTime();
-      pacer.restFor(Duration.ofNanos(batchClock.untilNextBeatNanos(context.nanoTime())));
+      long restNanos =
+          batchClock.sealed(operations.count(), context.loop().cpuLoad(), lastAwaitedNanos);
+      pacer.restFor(Duration.ofNanos(restNanos));
       seal();
     }
   }

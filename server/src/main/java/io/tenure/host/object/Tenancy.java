@@ -257,7 +257,7 @@ public final class Tenancy implements TenancyView {
 
   /** The shard has applied the oldest batch in flight. */
   public void applied(BatchResult result) {
-    stream.keepPace(result.getPace());
+    stream.keepBeat(result.getBeatNanos());
     clock.renewed(stream.applied(result.getLeaderNanos()));
     lastResult = result;
     reach(result.getIndex());

@@ -1,9 +1,8 @@
 package io.tenure.runtime.scheduling;
 
 import com.sun.management.ThreadMXBean;
-import io.netty.util.concurrent.FastThreadLocal;
-import io.netty.util.concurrent.FastThreadLocalThread;
 import io.tenure.loop.Niceness;
+import io.tenure.net.SocketThread;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.sandbox.LargeArrays;
@@ -15,7 +14,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A thread that runs the user's code: a loop's, which may serve sockets too, or one aside. */
-public final class TurnThread extends FastThreadLocalThread {
+public final class TurnThread extends SocketThread {
   /** Leaves room to read the most deeply nested value that can be stored, from deep in a turn. */
   private static final long STACK_BYTES = 4 << 20;
 
@@ -117,10 +116,8 @@ public final class TurnThread extends FastThreadLocalThread {
   }
 
   TurnThread(String name, Runnable work) {
-    // Given a task, Netty counts on its variables being cleaned up, and lets the thread cache.
-    super(null, () -> {}, name, STACK_BYTES);
+    super(name, STACK_BYTES);
     this.work = work;
-    setDaemon(true);
   }
 
   static TurnThread current() {
@@ -128,15 +125,11 @@ public final class TurnThread extends FastThreadLocalThread {
   }
 
   @Override
-  public void run() {
+  protected void work() {
     systemId = Niceness.idOfThisThread();
     Runnable taken = work;
     work = null;
-    try {
-      taken.run();
-    } finally {
-      FastThreadLocal.removeAll();
-    }
+    taken.run();
   }
 
   /** The operating system's number for this thread, or 0 if that is not known. */

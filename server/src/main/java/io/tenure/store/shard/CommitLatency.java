@@ -35,6 +35,10 @@ final class CommitLatency {
     }
   }
 
+  long latestNanos() {
+    return latestNanos;
+  }
+
   /** An entry that is still pending counts with the time that it has taken so far. */
   long sustainedNanos(long nowNanos) {
     long longestNanos = sustainedNanos;

@@ -1,79 +1,119 @@
 package io.tenure.store.shard;
 
-import io.tenure.loop.CpuLoad;
-import io.tenure.wire.BatchResult.Pace;
+import io.tenure.loop.Beat;
+import io.tenure.loop.CommitCadence;
+import io.tenure.loop.EndOfPass;
+import io.tenure.loop.Loop;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
- * Decides how long a shard's writes wait for others to share a log entry with. The leader sees all
- * of the shard's load, so it decides for its hosts too, and tells them with each result.
+ * Decides when a shard's next log entry is proposed. The leader sees all of the shard's load, so it
+ * also names the beat for its hosts, and tells them with each result.
  *
- * <p>An entry costs as much CPU as some twenty commits, however little it holds. As with a network
- * card's interrupts, there are three cases:
- *
- * <ul>
- *   <li>A light load on idle cores does not wait. Its cost is bounded because the load is.
- *   <li>A heavy load waits half as long as usual, since that is enough to fill an entry.
- *   <li>Any other load waits for the usual beat. So does a heavy one, if the cores are full.
- * </ul>
- *
- * <p>Only speed depends on this, never safety. It reads no clock. See journal/batching.md.
+ * <p>Where the replicas are near each other, no timer runs: an entry waits only while earlier ones
+ * are on their way, and so gathers whatever comes meanwhile. Over a distance that would make
+ * entries bunch, and a write wait a round trip. There hosts keep a beat, and an entry waits briefly
+ * for the batches that belong to the same one. Only speed depends on this, never safety.
  */
 final class EntryPace {
-  private static final long WINDOW_NANOS = Duration.ofMillis(250).toNanos();
-  private static final long USUAL_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+  static final int MOST_ON_THEIR_WAY = 2;
 
-  private static final double LIGHT_OPERATIONS_PER_SECOND = 2000;
+  /** Entries that take this long have stalled or been dropped, and hold back no others. */
+  static final long OVERDUE_NANOS = Duration.ofMillis(25).toNanos();
 
-  // What a quick beat must gather: this much for its entry, and this for each batch in it.
-  private static final int OPERATIONS_PER_ENTRY = 20;
-  private static final int OPERATIONS_PER_BATCH = 4;
-  private static final double QUICK_BEATS_PER_SECOND = 500;
+  private final Loop loop;
+  private final LongSupplier stragglersNanos;
+  private final Runnable propose;
+  private final CommitCadence cadence;
+  private final EndOfPass looking;
+  private boolean isWanted;
+  private long wantedSinceNanos;
+  private long proposedNanos;
+  private int onTheirWay;
+  private boolean isTimerSet;
+  private long timerNanos;
 
-  /** A pace is kept until the load is this much beyond its limit. */
-  private static final double MARGIN = 1.25;
-
-  private Pace pace = Pace.USUAL;
-
-  private long windowBegunNanos;
-  private long operations;
-
-  EntryPace(long nowNanos) {
-    this.windowBegunNanos = nowNanos;
+  /**
+   * @param stragglersNanos how long after the first batch of a beat the missing ones may still come
+   * @param propose must call {@link #proposed}
+   */
+  EntryPace(Loop loop, LongSupplier stragglersNanos, Runnable propose) {
+    this.loop = loop;
+    this.stragglersNanos = stragglersNanos;
+    this.propose = propose;
+    this.cadence = new CommitCadence(loop.nanoTime());
+    this.looking = new EndOfPass(loop, this::proposeIfDue);
+    this.proposedNanos = loop.nanoTime() - OVERDUE_NANOS;
   }
 
-  Pace pace() {
-    return pace;
-  }
-
-  /** The least time between two entries. */
-  long intervalNanos() {
-    return switch (pace) {
-      case AT_ONCE -> 0;
-      case QUICK -> USUAL_INTERVAL_NANOS / 2;
-      case USUAL, UNRECOGNIZED -> USUAL_INTERVAL_NANOS;
-    };
+  Beat beat() {
+    return cadence.beat();
   }
 
   /** Notes a batch. {@code senders} is how many tenancies have batches on their way. */
-  void logged(int batchOperations, int senders, CpuLoad cpu, long nowNanos) {
-    operations += batchOperations;
-    long passedNanos = nowNanos - windowBegunNanos;
-    if (passedNanos >= WINDOW_NANOS) {
-      pace = paceFor(operations * 1e9 / passedNanos, senders, cpu);
+  void logged(int operations, int senders) {
+    cadence.arrived(operations, senders, loop.cpuLoad(), loop.passNanos());
+  }
 
-      windowBegunNanos = nowNanos;
-      operations = 0;
+  /** Asks for an entry, even an empty one. */
+  void request() {
+    if (!isWanted) {
+      isWanted = true;
+      wantedSinceNanos = loop.passNanos();
+    }
+    looking.request();
+  }
+
+  void proposed(long nowNanos) {
+    isWanted = false;
+    proposedNanos = nowNanos;
+    onTheirWay++;
+  }
+
+  /** An entry has been applied, and {@code later} have been proposed after it. */
+  void applied(long tookNanos, int later) {
+    cadence.committed(tookNanos);
+    onTheirWay = later;
+    if (isWanted) {
+      looking.request();
     }
   }
 
-  private Pace paceFor(double perSecond, int senders, CpuLoad cpu) {
-    double light = LIGHT_OPERATIONS_PER_SECOND * (pace == Pace.AT_ONCE ? MARGIN : 1);
-    if (cpu == CpuLoad.LIGHT && perSecond < light) {
-      return Pace.AT_ONCE;
+  void leaderChanged() {
+    onTheirWay = 0;
+  }
+
+  private void proposeIfDue() {
+    if (!isWanted) {
+      return;
     }
-    double heavy = QUICK_BEATS_PER_SECOND * (OPERATIONS_PER_ENTRY + OPERATIONS_PER_BATCH * senders);
-    boolean isHeavy = perSecond * (pace == Pace.QUICK ? MARGIN : 1) > heavy;
-    return isHeavy && cpu != CpuLoad.FULL ? Pace.QUICK : Pace.USUAL;
+    long nowNanos = loop.nanoTime();
+    long waitNanos = waitNanos(nowNanos);
+    long dueNanos = nowNanos + waitNanos;
+    if (waitNanos <= 0) {
+      propose.run();
+    } else if (!isTimerSet || dueNanos - timerNanos < 0) {
+      isTimerSet = true;
+      timerNanos = dueNanos;
+      loop.after(
+          waitNanos,
+          () -> {
+            isTimerSet &= timerNanos != dueNanos;
+            looking.request();
+          });
+    }
+  }
+
+  private long waitNanos(long nowNanos) {
+    long restedNanos = nowNanos - proposedNanos;
+    if (cadence.isNear()) {
+      return onTheirWay < MOST_ON_THEIR_WAY ? 0 : OVERDUE_NANOS - restedNanos;
+    } else if (beat().isNone()) {
+      return 0;
+    }
+    return Math.max(
+        beat().periodNanos() / 2 - restedNanos,
+        stragglersNanos.getAsLong() - (nowNanos - wantedSinceNanos));
   }
 }

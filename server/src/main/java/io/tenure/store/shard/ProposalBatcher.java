@@ -2,14 +2,12 @@ package io.tenure.store.shard;
 
 import io.tenure.group.Leadership;
 import io.tenure.group.Log;
+import io.tenure.loop.Beat;
 import io.tenure.loop.Loop;
-import io.tenure.loop.Pacer;
 import io.tenure.wire.Batch;
-import io.tenure.wire.BatchResult.Pace;
 import io.tenure.wire.Command;
 import io.tenure.wire.ShardEntry;
 import io.tenure.wire.TrialLease;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -29,8 +27,8 @@ final class ProposalBatcher {
   }
 
   // All tenancies send on this node's beat. Their batches arrive together, give or take this.
-  private static final Duration WAIT_FOR_OTHER_LOOPS = Duration.ofNanos(300_000);
-  private static final Duration WAIT_FOR_OTHER_HOSTS = Duration.ofNanos(1_200_000);
+  private static final long OTHER_LOOPS_NANOS = 300_000;
+  private static final long OTHER_HOSTS_NANOS = 1_200_000;
 
   private static final int ENTRY_BYTES = 1 << 20;
   private static final int MOST_BARRIERS = 100_000;
@@ -42,7 +40,6 @@ final class ProposalBatcher {
   private final Log log;
   private final Loop loop;
   private final Leadership leadership;
-  private final Pacer pacer;
   private final EntryPace entryPace;
   private final ShardEntry.Builder next = ShardEntry.newBuilder().setNumber(1);
   private final Map<Long, Logged> latestByTenancy = new HashMap<>();
@@ -58,8 +55,7 @@ final class ProposalBatcher {
     this.log = log;
     this.loop = loop;
     this.leadership = leadership;
-    this.pacer = new Pacer(loop, Duration.ZERO, this::propose);
-    this.entryPace = new EntryPace(loop.nanoTime());
+    this.entryPace = new EntryPace(loop, this::stragglersNanos, this::propose);
   }
 
   /** The number of the only batch of this tenancy that {@link #offer} would log. */
@@ -73,14 +69,14 @@ final class ProposalBatcher {
     if (batch.getNumber() == expected) {
       latestByTenancy.put(
           batch.getTenancy(), new Logged(command.getHost(), expected, next.getNumber()));
-      entryPace.logged(operations, latestByTenancy.size(), loop.cpuLoad(), loop.nanoTime());
+      entryPace.logged(operations, latestByTenancy.size());
       add(command);
       boolean isFirstCopy = highestByTenancy.getOrDefault(batch.getTenancy(), 0L) < expected;
       highestByTenancy.merge(batch.getTenancy(), expected, Math::max);
       return isFirstCopy ? Offer.LOGGED : Offer.LOGGED_BEFORE;
     }
     // Once any later entry is applied, even an empty one, we know whether the first was dropped.
-    pacer.request();
+    entryPace.request();
     return batch.getNumber() < expected ? Offer.LOGGED_BEFORE : Offer.FOLLOWS_GAP;
   }
 
@@ -90,21 +86,14 @@ final class ProposalBatcher {
     nextBytes += command.getSerializedSize();
     if (nextBytes >= ENTRY_BYTES) {
       propose();
-    } else if (next.getCommandsCount() == 1) {
-      // The batches that are waiting behind this one may be all that there is to wait for.
-      loop.execute(this::scheduleEntry);
+    } else {
+      entryPace.request();
     }
   }
 
   void add(TrialLease lease) {
     next.addTrialLeases(lease);
-    pacer.request();
-  }
-
-  private void scheduleEntry() {
-    if (next.getCommandsCount() > 0) {
-      pacer.requestAfter(waitForOthers());
-    }
+    entryPace.request();
   }
 
   /**
@@ -116,25 +105,27 @@ final class ProposalBatcher {
       barriers.remove();
     }
     barriers.add(new Barrier(next.getNumber(), task));
-    pacer.request();
+    entryPace.request();
   }
 
-  private Duration waitForOthers() {
-    if (pace() == Pace.AT_ONCE
-        || latestByTenancy.values().stream()
-            .allMatch(logged -> logged.entry() == next.getNumber())) {
-      return Duration.ZERO;
+  /** A tenancy that has a batch on its way will probably send one on this beat too. */
+  private long stragglersNanos() {
+    String host = null;
+    boolean isOneMissing = false;
+    boolean hasSeveralHosts = false;
+    for (Logged logged : latestByTenancy.values()) {
+      isOneMissing |= logged.entry() != next.getNumber();
+      hasSeveralHosts |= host != null && !host.equals(logged.host());
+      host = logged.host();
     }
-    String one = latestByTenancy.values().iterator().next().host();
-    return latestByTenancy.values().stream().allMatch(logged -> logged.host().equals(one))
-        ? WAIT_FOR_OTHER_LOOPS
-        : WAIT_FOR_OTHER_HOSTS;
+    return !isOneMissing ? 0 : hasSeveralHosts ? OTHER_HOSTS_NANOS : OTHER_LOOPS_NANOS;
   }
 
   /** Whatever was proposed before this entry has been applied by now, or never will be. */
   void applied(ShardEntry entry) {
     if (entry.getTerm() == leadership.term()) {
       latency.applied(entry.getNumber(), loop.nanoTime());
+      entryPace.applied(latency.latestNanos(), (int) (next.getNumber() - 1 - entry.getNumber()));
       latestByTenancy.values().removeIf(logged -> logged.entry() <= entry.getNumber());
       while (!barriers.isEmpty() && barriers.element().entry() <= entry.getNumber()) {
         barriers.remove().then().run();
@@ -142,8 +133,8 @@ final class ProposalBatcher {
     }
   }
 
-  Pace pace() {
-    return entryPace.pace();
+  Beat beat() {
+    return entryPace.beat();
   }
 
   /** See {@link CommitLatency}. */
@@ -170,14 +161,16 @@ final class ProposalBatcher {
     latestByTenancy.clear();
     barriers.clear();
     latency = new CommitLatency();
+    entryPace.leaderChanged();
     // What was decided in one term must not be proposed in another.
     next.clearCommands().clearTrialLeases();
     nextBytes = 0;
   }
 
   private void propose() {
-    pacer.restFor(Duration.ofNanos(entryPace.intervalNanos()));
-    latency.proposed(next.getNumber(), loop.nanoTime());
+    long nowNanos = loop.nanoTime();
+    entryPace.proposed(nowNanos);
+    latency.proposed(next.getNumber(), nowNanos);
     log.propose(next.setTerm(leadership.term()).build());
     next.clearCommands().clearTrialLeases().setNumber(next.getNumber() + 1);
     nextBytes = 0;

@@ -423,7 +423,7 @@ public final class Shard implements Machine {
             .setIndex(parts.table().appliedIndex())
             .setKeyClock(ledger.keys.clock())
             .setCommitMillis((int) NANOSECONDS.toMillis(batcher.commitNanos()))
-            .setPace(batcher.pace())
+            .setBeatNanos((int) batcher.beat().periodNanos())
             .setLeaderNanos(loop.nanoTime());
     ledger.heirs.describe(batch.getTenancy(), result);
     if (verdict == Verdict.APPLIED) {

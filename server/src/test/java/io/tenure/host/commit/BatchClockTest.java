@@ -1,11 +1,10 @@
 package io.tenure.host.commit;
 
-import static io.tenure.host.commit.BatchClock.LONGEST_BEAT_NANOS;
-import static io.tenure.host.commit.BatchClock.SHORTEST_BEAT_NANOS;
+import static io.tenure.loop.Cadence.LONGEST_PERIOD_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.tenure.wire.BatchResult.Pace;
+import io.tenure.loop.CpuLoad;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -20,16 +19,16 @@ class BatchClockTest {
 
   @Test
   void answersAreDelayedAtRandom_batchesLeaveOnTheLeadersBeat() {
-    answer(200, FAR, 0);
+    answer(200, FAR);
 
     assertKeepsTheLeadersBeat();
   }
 
   @Test
   void theNextLeadersClockIsBehind_batchesMoveToItsBeat() {
-    answer(200, FAR, 0);
+    answer(200, FAR);
     leaderAheadNanos -= 1_002 * MILLISECOND;
-    answer(200, FAR, 0);
+    answer(200, FAR);
 
     assertKeepsTheLeadersBeat();
   }
@@ -38,81 +37,66 @@ class BatchClockTest {
   void theLeadersClockRunsSlow_batchesStayOnItsBeat() {
     for (int i = 0; i < 2000; i++) {
       leaderAheadNanos -= 1000;
-      answer(1, FAR, 0);
+      answer(1, FAR);
     }
 
     assertKeepsTheLeadersBeat();
   }
 
   @Test
-  void commitsAreQuick_theBeatIsQuickToo() {
-    answer(10, 2 * MILLISECOND, 0);
+  void commitsAreQuick_aBatchWaitsForNoTimer_evenOnFullCores() {
+    batchClock.heardBeat(0);
+    answer(10, 2 * MILLISECOND);
 
-    assertThat(periodNanos()).isEqualTo(SHORTEST_BEAT_NANOS);
-  }
-
-  @Test
-  void theShardStallsOnce_theBeatStays() {
-    answer(200, FAR, 500 * MILLISECOND);
-    answer(700, FAR, 0);
-
-    assertThat(periodNanos()).isEqualTo(LONGEST_BEAT_NANOS);
-  }
-
-  @Test
-  void batchesKeepQueueing_theBeatSlowsUntilLongAfterThat() {
-    answer(1000, FAR, 10 * MILLISECOND);
-    answer(1000, FAR, 0);
-    assertThat(periodNanos()).isEqualTo(BatchBackoff.BEAT_NANOS);
-
-    answer(2000, FAR, 0);
-    assertThat(periodNanos()).isEqualTo(LONGEST_BEAT_NANOS);
-  }
-
-  @Test
-  void commitsAreQuickAgainAfterAQueue_aLoneClientIsNotHeldToTheSlowBeat() {
-    answer(1000, 2 * MILLISECOND, 20 * MILLISECOND);
-    answer(1, 2 * MILLISECOND, 0);
-
-    assertThat(periodNanos()).isEqualTo(SHORTEST_BEAT_NANOS);
+    assertThat(longestRestOfAStream(CpuLoad.FULL)).isZero();
   }
 
   @Test
   void theLeaderWantsNoWait_theHostObeysOnlyWithSpareCpu() {
-    batchClock.heardPace(Pace.AT_ONCE, /* hasSpareCpu= */ true);
-    answer(1, FAR, 0);
-    assertThat(periodNanos()).isEqualTo(BatchClock.EAGER_BEAT_NANOS);
+    batchClock.heardBeat(0);
+    answer(10, FAR);
 
-    batchClock.heardPace(Pace.AT_ONCE, /* hasSpareCpu= */ false);
-    answer(1, FAR, 0);
-    assertThat(periodNanos()).isEqualTo(LONGEST_BEAT_NANOS);
+    assertThat(longestRestOfAStream(CpuLoad.LIGHT)).isZero();
+    assertThat(longestRestOfAStream(CpuLoad.MODERATE)).isGreaterThan(3 * MILLISECOND);
   }
 
   @Test
-  void entriesAreWellFilled_theBeatIsHalved_underStrainToo() {
-    batchClock.heardPace(Pace.QUICK, /* hasSpareCpu= */ false);
-    answer(1, FAR, 0);
-    assertThat(periodNanos()).isEqualTo(LONGEST_BEAT_NANOS / 2);
+  void theLeaderNamesABeat_itCountsAndNotTheHostsOwn() {
+    batchClock.heardBeat(LONGEST_PERIOD_NANOS / 2);
+    answer(10, FAR);
 
-    answer(1000, FAR, 10 * MILLISECOND);
-    assertThat(periodNanos()).isEqualTo(BatchBackoff.BEAT_NANOS / 2);
+    assertThat(longestRestOfAStream(CpuLoad.MODERATE))
+        .isBetween(MILLISECOND, LONGEST_PERIOD_NANOS / 2);
   }
 
-  private void answer(int count, long floorNanos, long queuedNanos) {
+  @Test
+  void theLeaderNamesAnAbsurdBeat_batchesStillLeave() {
+    batchClock.heardBeat(Integer.MAX_VALUE);
+
+    assertThat(longestRestOfAStream(CpuLoad.MODERATE)).isLessThan(LONGEST_PERIOD_NANOS);
+  }
+
+  private void answer(int count, long tookNanos) {
     for (int i = 0; i < count; i++) {
-      nowNanos += LONGEST_BEAT_NANOS;
-      batchClock.heardClock(
-          nowNanos + leaderAheadNanos - random.nextLong(3 * MILLISECOND), nowNanos);
-      batchClock.answered(floorNanos + queuedNanos, queuedNanos, nowNanos);
+      nowNanos += LONGEST_PERIOD_NANOS;
+      long leaderNanos = nowNanos + leaderAheadNanos - random.nextLong(3 * MILLISECOND);
+      batchClock.answered(tookNanos, leaderNanos, nowNanos);
     }
   }
 
   private void assertKeepsTheLeadersBeat() {
-    long leavesNanos = nowNanos + batchClock.untilNextBeatNanos(nowNanos) + leaderAheadNanos;
-    assertThat(Math.floorMod(leavesNanos, LONGEST_BEAT_NANOS)).isCloseTo(0, within(300_000L));
+    batchClock.heardBeat(LONGEST_PERIOD_NANOS);
+    long dueNanos = nowNanos + batchClock.sealed(1, CpuLoad.MODERATE, nowNanos) + leaderAheadNanos;
+    assertThat(Math.floorMod(dueNanos + BatchClock.LEAD_NANOS, LONGEST_PERIOD_NANOS))
+        .isCloseTo(0, within(300_000L));
   }
 
-  private long periodNanos() {
-    return batchClock.untilNextBeatNanos(nowNanos + batchClock.untilNextBeatNanos(nowNanos));
+  private long longestRestOfAStream(CpuLoad cpu) {
+    long longestNanos = 0;
+    for (int i = 0; i < 200; i++) {
+      nowNanos += MILLISECOND;
+      longestNanos = Math.max(longestNanos, batchClock.sealed(1, cpu, nowNanos));
+    }
+    return longestNanos;
   }
 }

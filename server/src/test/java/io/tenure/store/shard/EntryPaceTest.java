@@ -1,53 +1,83 @@
 package io.tenure.store.shard;
 
+import static io.tenure.store.shard.EntryPace.MOST_ON_THEIR_WAY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.loop.CpuLoad;
-import io.tenure.wire.BatchResult.Pace;
+import io.tenure.loop.ManualLoop;
 import org.junit.jupiter.api.Test;
 
 class EntryPaceTest {
   private static final long MILLISECOND = 1_000_000;
 
-  private long nowNanos = -300 * MILLISECOND;
-  private CpuLoad cpu = CpuLoad.LIGHT;
-  private final EntryPace pace = new EntryPace(nowNanos);
+  private final ManualLoop loop = new ManualLoop();
+  private long stragglersNanos;
+  private final EntryPace pace = new EntryPace(loop, () -> stragglersNanos, this::propose);
+  private int entries;
 
   @Test
-  void aLightLoad_waitsOnlyWhileCoresAreBusy() {
-    assertThat(paceAt(1000, 3)).isEqualTo(Pace.AT_ONCE);
-    assertThat(pace.intervalNanos()).isZero();
+  void replicasAreNear_anEntryWaitsForNoTimer_butForThoseOnTheirWay() {
+    pace.applied(MILLISECOND, 0);
 
-    cpu = CpuLoad.MODERATE;
-    assertThat(paceAt(1000, 3)).isEqualTo(Pace.USUAL);
-    assertThat(pace.intervalNanos()).isEqualTo(2 * MILLISECOND);
+    request(MOST_ON_THEIR_WAY + 3);
+    assertThat(entries).isEqualTo(MOST_ON_THEIR_WAY);
+
+    pace.applied(MILLISECOND, MOST_ON_THEIR_WAY - 1);
+    loop.runFor(0);
+    assertThat(entries).isEqualTo(MOST_ON_THEIR_WAY + 1);
   }
 
   @Test
-  void aHeavyLoad_getsTheQuickBeatUnlessItsBatchesAreSmall() {
-    assertThat(paceAt(7000, 3)).isEqualTo(Pace.USUAL);
-    assertThat(paceAt(20_000, 3)).isEqualTo(Pace.QUICK);
-    assertThat(paceAt(20_000, 40)).isEqualTo(Pace.USUAL);
+  void entriesAreDropped_theNextDoesNotWaitForThemForGood() {
+    pace.applied(MILLISECOND, 0);
+
+    request(MOST_ON_THEIR_WAY + 1);
+    loop.runFor(EntryPace.OVERDUE_NANOS / MILLISECOND);
+
+    assertThat(entries).isEqualTo(MOST_ON_THEIR_WAY + 1);
   }
 
   @Test
-  void aLoadNearALimit_keepsThePaceThatItHas() {
-    assertThat(paceAt(2200, 3)).isEqualTo(Pace.USUAL);
-    assertThat(paceAt(1800, 3)).isEqualTo(Pace.AT_ONCE);
-    assertThat(paceAt(2200, 3)).isEqualTo(Pace.AT_ONCE);
+  void replicasAreFarAndWritesFew_anEntryWaitsForNothing() {
+    pace.applied(30 * MILLISECOND, 0);
+    stragglersNanos = MILLISECOND;
+
+    request(10);
+
+    assertThat(entries).isEqualTo(10);
   }
 
   @Test
-  void onFullCores_aHeavyLoadKeepsTheUsualBeat() {
-    cpu = CpuLoad.FULL;
-    assertThat(paceAt(20_000, 3)).isEqualTo(Pace.USUAL);
-  }
-
-  private Pace paceAt(int operationsPerSecond, int senders) {
+  void hostsKeepABeat_anEntryWaitsUntilItsLastBatchHasCome_orIsLate() {
+    pace.applied(30 * MILLISECOND, 0);
     for (int i = 0; i < 100; i++) {
-      nowNanos += 10 * MILLISECOND;
-      pace.logged(operationsPerSecond / 100, senders, cpu, nowNanos);
+      pace.logged(5, 3);
+      loop.runFor(1);
     }
-    return pace.pace();
+    stragglersNanos = MILLISECOND;
+    request(1);
+    assertThat(entries).isZero();
+
+    stragglersNanos = 0;
+    request(1);
+    assertThat(entries).isEqualTo(1);
+
+    loop.runFor(4);
+    stragglersNanos = MILLISECOND;
+    request(1);
+    assertThat(entries).isEqualTo(1);
+    loop.runFor(1);
+    assertThat(entries).isEqualTo(2);
+  }
+
+  private void request(int times) {
+    for (int i = 0; i < times; i++) {
+      pace.request();
+      loop.runFor(0);
+    }
+  }
+
+  private void propose() {
+    entries++;
+    pace.proposed(loop.nanoTime());
   }
 }
