@@ -3,6 +3,7 @@ package io.tenure.node;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.Epoll;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import io.tenure.loop.CpuLoad;
 import io.tenure.loop.LoopPool;
 import io.tenure.net.Sockets;
@@ -34,7 +35,10 @@ final class SocketLoops {
     CpuLoad.watch();
     httpThreads = options.has(Role.EDGE) ? options.edge.threads(options.cores) : 1;
     int hostThreads = options.has(Role.HOST) ? options.host.threads(options.cores) : 0;
-    serving = HostLoops.newPool("serve", httpThreads + hostThreads);
+    // Netty keeps buffers for a thread only if it knows that they will be freed at its end.
+    serving =
+        HostLoops.newPool(
+            "serve", httpThreads + hostThreads, FastThreadLocalThread::runWithFastThreadLocal);
     // Without an edge the port is for health and metrics, and must not set the pace of anything.
     http =
         options.has(Role.EDGE)

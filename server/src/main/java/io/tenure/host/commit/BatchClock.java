@@ -36,7 +36,7 @@ final class BatchClock {
     own.arrived(operations, /* senders= */ 1, cpu, nowNanos);
     Beat beat = leadersBeat.isNone() ? own.beat() : leadersBeat;
     long leaderNanos = nowNanos + leaderAheadNanos + LEAD_NANOS;
-    return beat.firstAtOrAfter(leaderNanos) - leaderNanos;
+    return beat.isNone() ? 0 : beat.firstAfter(leaderNanos) - leaderNanos;
   }
 
   void heardBeat(long periodNanos) {

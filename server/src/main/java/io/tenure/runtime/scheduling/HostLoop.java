@@ -64,7 +64,7 @@ public final class HostLoop extends CarriedLoop implements Turns {
   /** Starts the loop, on a thread of its own. */
   public HostLoop(String threadName, Duration turnLimit) {
     this(
-        HostLoops.newPool(threadName, 1),
+        HostLoops.newPool(threadName, 1, Runnable::run),
         threadName,
         turnLimit,
         SideLimits.LARGEST,

@@ -2,6 +2,7 @@ package io.tenure.runtime.scheduling;
 
 import io.tenure.loop.LoopPool;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 
 /** All of a host's loops. They share a watchdog's thread, and the limits on side threads. */
@@ -21,9 +22,14 @@ public final class HostLoops implements AutoCloseable {
             .toList();
   }
 
-  /** A pool whose threads can run turns. It may have other loops too, such as an edge's lanes. */
-  public static LoopPool newPool(String name, int mostThreads) {
-    return new LoopPool(name, mostThreads, (it, work) -> new TurnThread(it, work).start());
+  /**
+   * A pool whose threads can run turns. It may have other loops too, such as an edge's lanes.
+   *
+   * @param setting runs each thread's work, with whatever those other loops need
+   */
+  public static LoopPool newPool(String name, int mostThreads, Executor setting) {
+    return new LoopPool(
+        name, mostThreads, (it, work) -> new TurnThread(it, () -> setting.execute(work)).start());
   }
 
   public HostLoop get(int number) {

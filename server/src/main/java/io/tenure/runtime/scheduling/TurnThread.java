@@ -2,7 +2,6 @@ package io.tenure.runtime.scheduling;
 
 import com.sun.management.ThreadMXBean;
 import io.tenure.loop.Niceness;
-import io.tenure.net.SocketThread;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.sandbox.LargeArrays;
@@ -14,7 +13,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A thread that runs the user's code: a loop's, which may serve sockets too, or one aside. */
-public final class TurnThread extends SocketThread {
+public final class TurnThread extends Thread {
   /** Leaves room to read the most deeply nested value that can be stored, from deep in a turn. */
   private static final long STACK_BYTES = 4 << 20;
 
@@ -116,8 +115,9 @@ public final class TurnThread extends SocketThread {
   }
 
   TurnThread(String name, Runnable work) {
-    super(name, STACK_BYTES);
+    super(null, null, name, STACK_BYTES);
     this.work = work;
+    setDaemon(true);
   }
 
   static TurnThread current() {
@@ -125,7 +125,7 @@ public final class TurnThread extends SocketThread {
   }
 
   @Override
-  protected void work() {
+  public void run() {
     systemId = Niceness.idOfThisThread();
     Runnable taken = work;
     work = null;

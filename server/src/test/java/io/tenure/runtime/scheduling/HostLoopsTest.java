@@ -26,7 +26,7 @@ class HostLoopsTest {
   private static final int LOOPS = 3;
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
-  private final LoopPool pool = HostLoops.newPool("serve", LOOPS + 1);
+  private final LoopPool pool = HostLoops.newPool("serve", LOOPS + 1, Runnable::run);
   @AutoClose private final HostLoops loops = new HostLoops(pool, "host", LOOPS);
 
   @Test
