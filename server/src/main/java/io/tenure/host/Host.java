@@ -5,31 +5,17 @@ import io.micrometer.core.instrument.Gauge;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.GroupClient;
 import io.tenure.cluster.Layout;
-import io.tenure.flow.Deadline;
-import io.tenure.host.calls.KeptAnswers;
 import io.tenure.host.code.CodeSource;
-import io.tenure.host.lease.ClaimPolicy;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.lease.Starvation;
 import io.tenure.host.object.Activation;
-import io.tenure.host.object.Activations;
 import io.tenure.host.object.CallCheck;
 import io.tenure.host.object.DeploymentFence;
 import io.tenure.host.object.HostContext;
-import io.tenure.host.object.Prefetcher;
-import io.tenure.host.object.Request;
-import io.tenure.host.object.Tenancy;
-import io.tenure.host.object.Work;
-import io.tenure.host.outbox.IncomingMessage;
-import io.tenure.host.reply.Replies;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.shard.ShardClient;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.host.turn.Messaging;
-import io.tenure.host.usage.HotObjects;
-import io.tenure.host.usage.Invitations;
-import io.tenure.host.usage.MethodMeters;
-import io.tenure.payload.WebCalls;
 import io.tenure.runtime.CodeGate;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Turns;
@@ -46,20 +32,15 @@ import io.tenure.wire.Contested;
 import io.tenure.wire.Echo;
 import io.tenure.wire.Group;
 import io.tenure.wire.Leader;
-import io.tenure.wire.Methods;
-import io.tenure.wire.ObjectNames;
 import io.tenure.wire.ObjectUse;
 import io.tenure.wire.Pace;
 import io.tenure.wire.Ping;
 import io.tenure.wire.PresenceReport;
 import io.tenure.wire.Receiver;
-import io.tenure.wire.Reply;
 import io.tenure.wire.Shares;
-import io.tenure.wire.Status;
 import io.tenure.wire.Unsubscribe;
 import io.tenure.wire.WakeUp;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -68,7 +49,6 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
-import java.util.function.LongSupplier;
 
 /**
  * The host role. Renewals are sent from the same loop that serves calls, so a host whose loop is
@@ -92,15 +72,10 @@ public final class Host implements Receiver {
 
   private final HostContext shared;
   final HostAdmission admission;
-  private final GuessCheck guesses;
+  private final CallIntake intake;
   private final WakeUps wakeUps;
-  private final MethodMeters.Index methodMeters;
-  private final HotObjects hotObjects;
-  private final Invitations invitations;
-  private final LongSupplier clock;
-  private final Request.Replier finisher = this::finish;
   private final Map<Integer, ShardClient> residences = new TreeMap<>();
-  private final Prefetcher prefetcher = new Prefetcher(this::activationsIn);
+
   private long mapVersion;
 
   /** Until it has its tenancies it answers no ping, so edges go on choosing its stand-ins. */
@@ -153,12 +128,8 @@ public final class Host implements Receiver {
             asker,
             new Messaging(context, code, fence.stamping(router), effectThreads, memory),
             fence);
-    this.admission = new HostAdmission(shared, this::runsObjectOf, this::start);
-    this.methodMeters = new MethodMeters.Index(context.meters());
-    this.invitations = new Invitations(context);
-    this.hotObjects = new HotObjects(context.nanoTime());
-    this.clock = context::nanoTime;
-    this.guesses = new GuessCheck(shared, this::residenceOf);
+    this.intake = new CallIntake(shared, residences, this::residenceOf, this::release);
+    this.admission = intake.admission;
     this.wakeUps = new WakeUps(shared, this::residenceOf);
     Gauge.builder("tenure.host.activations", () -> activationCount).register(context.meters());
     context.loop().every(TICK, this::tick);
@@ -252,33 +223,6 @@ public final class Host implements Receiver {
     return shared.fence().isStuck();
   }
 
-  private void finish(Address edge, Call call, Reply.Builder reply) {
-    if (shared.claimPolicy().isImpaired() && reply.getStatus() == Status.OVERLOADED) {
-      // Not at once, since the object is in the middle of answering.
-      context.loop().execute(() -> release(call.getObject()));
-    }
-    admission.finish(edge, call, withLateness(call, reply));
-  }
-
-  private Reply.Builder withLateness(Call call, Reply.Builder reply) {
-    ShardClient shard =
-        reply.getStatus() == Status.DECLINED ? residences.get(call.getShard()) : null;
-    return shard != null && shard.isLate() ? reply.setHostIsLate(true) : reply;
-  }
-
-  /** A call that names no shard is a trial, which any host can run. */
-  private Optional<Status> refusalToClaimFor(Call call) {
-    ShardClient shard = residences.get(call.getShard());
-    return shard != null
-        ? shard.refusalToClaimFor(call)
-        : ClaimPolicy.refusalOf(call).filter(_ -> shared.claimPolicy().declines());
-  }
-
-  private boolean runsObjectOf(Call call) {
-    ShardClient shard = residences.get(call.getShard());
-    return shard != null && shard.runs(call.getObject());
-  }
-
   private void release(String object) {
     residences.values().stream()
         .map(ShardClient::activations)
@@ -300,7 +244,7 @@ public final class Host implements Receiver {
 
   /** The objects that have had the most calls lately. Any thread may ask. */
   public List<CallRate> hottestObjects() {
-    return hotObjects.hottest();
+    return intake.hotObjects.hottest();
   }
 
   /** Any thread may ask. */
@@ -328,7 +272,7 @@ public final class Host implements Receiver {
   @Override
   public void receive(Address from, Message message) {
     switch (message) {
-      case Call call -> take(from, call);
+      case Call call -> intake.takeAll(from, new Call[] {call}, 1);
       case BatchResult result -> {
         shared.fence().heard(result);
         residenceOf(result.getShard()).receive(result);
@@ -359,141 +303,23 @@ public final class Host implements Receiver {
     }
   }
 
+  /** Calls that follow each other are taken together. */
   @Override
-  public void expect(List<Message> coming) {
-    List<Call> calls = new ArrayList<>(coming.size());
-    for (Message message : coming) {
+  public void receiveAll(Address from, List<Message> messages) {
+    var calls = new Call[Math.min(messages.size(), CallIntake.MOST_TOGETHER)];
+    int count = 0;
+    for (int i = 0; i < messages.size(); i++) {
+      Message message = messages.get(i);
       if (message instanceof Call call) {
-        calls.add(call);
+        calls[count++] = call;
       }
-    }
-    prefetcher.prefetch(calls);
-  }
-
-  private Activations activationsIn(int shard) {
-    ShardClient shardClient = residences.get(shard);
-    return shardClient == null ? null : shardClient.activations();
-  }
-
-  private void take(Address edge, Call call) {
-    Reply.Builder refusal = CallCheck.refusalOf(call, context.layout());
-    if (refusal != null) {
-      admission.send(edge, call, refusal);
-      return;
-    }
-    long wallMillis = context.loop().wallMillis();
-    if (!Deadline.fitsWallClock(call, wallMillis)) {
-      // Either clock may be wrong. If the edge still waits, it sends the call again by this one.
-      admission.send(edge, call, Tenancy.NOT_HERE.toBuilder().setWallMillis(wallMillis));
-      return;
-    }
-    if ((call.hasOrder() && !shared.subscriptions().takeInOrder(edge, call.getOrder()))
-        || shared.lacksIdSecret()
-        || shared.fence().comesTooEarly(call)) {
-      admission.send(edge, call, Tenancy.NOT_HERE.toBuilder());
-      return;
-    }
-    String typeName = ObjectNames.typeOf(call.getObject());
-    ObjectType type = shared.fence().present().typeOf(typeName, call.getObject());
-    Reply.Builder mistake = CallCheck.mistakeIn(call, typeName, type);
-    Work work = call.hasOrigin() ? workOfObject(call) : workOfEdge(call);
-    Optional<Status> declined = refusalToClaimFor(call);
-    long nowNanos = context.nanoTime();
-    if (mistake != null && !needsTurnDespite(mistake, call, work) && shared.fence().isCurrent()) {
-      admission.send(edge, call, mistake);
-    } else if (declined.isPresent()) {
-      admission.send(edge, call, withLateness(call, Reply.newBuilder().setStatus(declined.get())));
-    } else if (work instanceof Work.Signalled) {
-      // The calls that fill the host may be waiting for this very signal.
-      start(
-          new Request(
-              edge,
-              call,
-              typeName,
-              work,
-              admission::send,
-              admission.deadlineOf(edge, call, nowNanos, wallMillis)));
-    } else if (!admission.admit(call)) {
-      admission.send(edge, call, Replies.error(Status.OVERLOADED, HostAdmission.TOO_MANY_CALLS));
-    } else {
-      var request =
-          new Request(
-              edge,
-              call,
-              typeName,
-              work,
-              finisher,
-              admission.deadlineOf(edge, call, nowNanos, wallMillis));
-      request.bind(type, mistake);
-      observe(edge, request, nowNanos);
-      admission.schedule(request);
-    }
-  }
-
-  private static Work workOfEdge(Call call) {
-    return switch (call.getMethod()) {
-      case "" -> new Work.Join();
-      case Methods.DELETE -> new Work.Delete();
-      case Methods.END_QUARANTINE -> new Work.EndQuarantine();
-      case Methods.DEAD_LETTERS -> new Work.DeadLetters();
-      case Methods.QUERY_DATABASE -> new Work.QueryDatabase();
-      case Methods.RESTORE -> new Work.Restore();
-      default -> Work.Invoke.METHOD;
-    };
-  }
-
-  private Work workOfObject(Call call) {
-    if (call.getOrigin().hasEnvelope()) {
-      return new Work.Deliver(new IncomingMessage(shared.messaging(), call));
-    } else if (Methods.isSignal(call.getMethod())) {
-      return new Work.Signalled();
-    } else if (call.getMethod().equals(Methods.RELEASE_ANSWERS)) {
-      return new Work.Planned(KeptAnswers.release(call));
-    } else if (call.getOrigin().hasTransaction() && workOfEdge(call) instanceof Work.Invoke) {
-      return new Work.Step();
-    }
-    return workOfEdge(call);
-  }
-
-  private void start(Request request) {
-    Call call = request.call;
-    if (call.getShard() == 0) {
-      guesses.takeAsNew(request);
-    } else if (call.getGuessed()) {
-      guesses.take(request);
-    } else {
-      residenceOf(call.getShard()).offer(request);
-    }
-  }
-
-  /**
-   * Another jar or another token may have let the call through, and a repeat is owed that result.
-   * Another jar may also do so yet, so a socket's call to an unknown method has to be recorded.
-   */
-  private static boolean needsTurnDespite(Reply.Builder mistake, Call call, Work work) {
-    if (work instanceof Work.Deliver
-        || work instanceof Work.Planned
-        || work instanceof Work.Signalled) {
-      return true;
-    } else if (mistake.getStatus() == Status.FORBIDDEN && WebCalls.isMethod(call.getMethod())) {
-      // Otherwise anybody could have any object loaded, without a token.
-      return false;
-    }
-    boolean mayBeRepeat =
-        !call.getKey().isEmpty() && !call.getEdgeKey() && !call.getOrigin().getReadOnly();
-    return mayBeRepeat || (call.hasOrder() && mistake.getStatus() == Status.UNKNOWN_METHOD);
-  }
-
-  private void observe(Address edge, Request request, long nowNanos) {
-    Call call = request.call;
-    if (!request.isJoin() && request.mistake() == null) {
-      request.measure(methodMeters.of(request.typeName, call.getMethod()), clock, nowNanos);
-      if (hotObjects.count(call.getObject())) {
-        invitations.count(edge, call);
+      if (!(message instanceof Call) || count == calls.length || i == messages.size() - 1) {
+        intake.takeAll(from, calls, count);
+        count = 0;
       }
-    }
-    if (call.hasTrace()) {
-      request.traceWith(context.tracing());
+      if (!(message instanceof Call)) {
+        receive(from, message);
+      }
     }
   }
 
@@ -561,11 +387,9 @@ public final class Host implements Receiver {
     }
     shared.asker().tick();
     shared.fence().tick();
-    methodMeters.tick();
-    guesses.tick();
-    hotObjects.tick(context.nanoTime());
+    intake.tick();
     shared.costlyObjects().tick(context.nanoTime());
-    invitations.tick();
+
     residences.values().forEach(ShardClient::tick);
     shared.memory().tick(residences.values().stream().mapToLong(ShardClient::recentKeyBytes).sum());
     admission.tick(residences);
