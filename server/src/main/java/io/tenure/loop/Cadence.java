@@ -5,9 +5,9 @@ package io.tenure.loop;
  * for a log entry. Each of those costs as much as many of the items in it.
  *
  * <p>Work waits for a {@link Beat} that is just slow enough to gather its company, but no slower
- * than its callers' patience. If that beat would gather nothing, there is none. Nor is there one
- * for a light load on idle cores, whose cost is bounded because the load is. Only speed depends on
- * this, never safety. It reads no clock. See journal/one-serving-loop.md.
+ * than its callers' patience. A lone item never waits: the beat holds back only those that follow
+ * it. There is none for a light load on idle cores, whose cost is bounded because the load is. Only
+ * speed depends on this, never safety. It reads no clock. See journal/one-serving-loop.md.
  */
 public final class Cadence {
   /** So many items make the cost of their poll, batch or entry a small part of their own. */
@@ -51,7 +51,11 @@ public final class Cadence {
     }
     long gatheringNanos = (cpu == CpuLoad.FULL ? 2 : 1) * company * gapNanos;
     long wantedNanos = Math.clamp(gatheringNanos, SHORT_PERIOD_NANOS, LONGEST_PERIOD_NANOS);
-    Beat allowed = Beat.atMost(Math.min(patienceNanos, wantedNanos));
-    return allowed.periodNanos() > gapNanos ? allowed : Beat.NONE;
+    return Beat.atMost(Math.min(patienceNanos, wantedNanos));
+  }
+
+  /** Whether that beat would mostly find more than one item. */
+  boolean gathers(Beat beat) {
+    return beat.periodNanos() > gapNanos;
   }
 }

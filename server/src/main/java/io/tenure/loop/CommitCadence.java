@@ -12,7 +12,7 @@ public final class CommitCadence {
   private static final int COMPANY_PER_SENDER = 4;
 
   private final Cadence cadence;
-  private Beat beat = Beat.NONE;
+  private int company = Cadence.COMPANY;
   private long leastNanos = Long.MAX_VALUE;
   private long leastBeforeNanos = Long.MAX_VALUE;
   private int commits;
@@ -21,8 +21,8 @@ public final class CommitCadence {
     cadence = new Cadence(nowNanos);
   }
 
-  public Beat beat() {
-    return beat;
+  public Beat beat(CpuLoad cpu) {
+    return isNear() ? Beat.NONE : cadence.beatFor(company, patienceNanos(), cpu);
   }
 
   /** Whether commits are known to be so quick that they have no patience for a beat. */
@@ -30,11 +30,9 @@ public final class CommitCadence {
     return patienceNanos() < Cadence.SHORT_PERIOD_NANOS;
   }
 
-  public void arrived(int operations, int senders, CpuLoad cpu, long nowNanos) {
-    if (cadence.arrived(operations, nowNanos)) {
-      int company = Math.max(Cadence.COMPANY, Cadence.COMPANY / 2 + COMPANY_PER_SENDER * senders);
-      beat = isNear() ? Beat.NONE : cadence.beatFor(company, patienceNanos(), cpu);
-    }
+  public void arrived(int operations, int senders, long nowNanos) {
+    cadence.arrived(operations, nowNanos);
+    company = Math.max(Cadence.COMPANY, Cadence.COMPANY / 2 + COMPANY_PER_SENDER * senders);
   }
 
   public void committed(long tookNanos) {

@@ -34,6 +34,8 @@ final class PollPace {
   void polled(long begunNanos, int events) {
     if (cadence.arrived(events, begunNanos)) {
       beat = cadence.beatFor(Cadence.COMPANY, patienceNanos.getAsLong(), cpu.get());
+      // The end of a nap wakes the thread even if nothing has come.
+      beat = cadence.gathers(beat) ? beat : Beat.NONE;
     }
     if (!beat.isNone() && events > 0) {
       // Hosts send their batches on the beat too, at the end of the pass that this poll begins.

@@ -58,8 +58,8 @@ class CommitCadenceTest {
     for (int i = 0; i < 100; i++) {
       nowNanos += 10 * MILLISECOND;
       cadence.committed(tookNanos);
-      cadence.arrived(operationsPerSecond / 100, senders, cpu, nowNanos);
+      cadence.arrived(operationsPerSecond / 100, senders, nowNanos);
     }
-    return cadence.beat();
+    return cadence.beat(cpu);
   }
 }

@@ -11,6 +11,8 @@ public final class ManualLoop implements Loop {
 
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(comparingLong(Task::dueNanos).thenComparingLong(Task::serial));
+  public CpuLoad cpu = CpuLoad.MODERATE;
+
   private long nowNanos;
   private long serial;
   private long millisAfterNextReading;
@@ -47,6 +49,11 @@ public final class ManualLoop implements Loop {
     standStill(millisAfterNextReading);
     millisAfterNextReading = 0;
     return readNanos;
+  }
+
+  @Override
+  public CpuLoad cpuLoad() {
+    return cpu;
   }
 
   @Override

@@ -33,8 +33,8 @@ final class BatchClock {
 
   /** Notes a batch, and returns for how long the next one must wait. */
   long sealed(int operations, CpuLoad cpu, long nowNanos) {
-    own.arrived(operations, /* senders= */ 1, cpu, nowNanos);
-    Beat beat = leadersBeat.isNone() ? own.beat() : leadersBeat;
+    own.arrived(operations, /* senders= */ 1, nowNanos);
+    Beat beat = leadersBeat.isNone() ? own.beat(cpu) : leadersBeat;
     long leaderNanos = nowNanos + leaderAheadNanos + LEAD_NANOS;
     return beat.isNone() ? 0 : beat.firstAfter(leaderNanos) - leaderNanos;
   }

@@ -48,12 +48,12 @@ final class EntryPace {
   }
 
   Beat beat() {
-    return cadence.beat();
+    return cadence.beat(loop.cpuLoad());
   }
 
   /** Notes a batch. {@code senders} is how many tenancies have batches on their way. */
   void logged(int operations, int senders) {
-    cadence.arrived(operations, senders, loop.cpuLoad(), loop.passNanos());
+    cadence.arrived(operations, senders, loop.passNanos());
   }
 
   /** Asks for an entry, even an empty one. */

@@ -3,6 +3,7 @@ package io.tenure.store.shard;
 import static io.tenure.store.shard.EntryPace.MOST_ON_THEIR_WAY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.loop.CpuLoad;
 import io.tenure.loop.ManualLoop;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +38,8 @@ class EntryPaceTest {
   }
 
   @Test
-  void replicasAreFarAndWritesFew_anEntryWaitsForNothing() {
+  void replicasAreFarAndCoresIdle_anEntryOfALightLoadWaitsForNothing() {
+    loop.cpu = CpuLoad.LIGHT;
     pace.applied(30 * MILLISECOND, 0);
     stragglersNanos = MILLISECOND;
 
