@@ -275,27 +275,40 @@ public final class CallBody {
   }
 
   private static final class Range {
+    /** If this is not null, it stands in for the bytes. */
+    private String ascii;
+
     private byte[] bytes;
     private int from;
     int length;
 
     void set(String text) {
-      byte[] encoded = text.getBytes(UTF_8);
-      set(encoded, 0, encoded.length);
+      for (int i = 0; i < text.length(); i++) {
+        if (text.charAt(i) > 0x7f) {
+          byte[] encoded = text.getBytes(UTF_8);
+          set(encoded, 0, encoded.length);
+          return;
+        }
+      }
+      set(null, 0, text.length());
+      ascii = text;
     }
 
     void set(byte[] source, int start, int end) {
+      ascii = null;
       bytes = source;
       from = start;
       length = end - start;
     }
 
+    @SuppressWarnings("deprecation") // That method is right for ASCII, and makes no array.
     void moveTo(byte[] text, int at) {
-      if (length > 0) {
+      if (ascii != null) {
+        ascii.getBytes(0, length, text, at);
+      } else if (length > 0) {
         System.arraycopy(bytes, from, text, at, length);
       }
-      bytes = null;
-      length = 0;
+      set(null, 0, 0);
     }
   }
 }

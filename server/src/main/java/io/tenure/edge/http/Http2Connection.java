@@ -63,6 +63,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
   /** A stream whose answer had not left when the last read ended, or null. */
   private Holding unread;
 
+  private boolean isFlushDue;
   private int bells;
   private boolean wasIdleAtLastBell;
   private int openStreams;
@@ -120,6 +121,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
     pipeline.addLast(
         holding.metered(new Http2FrameSplitter(holding)),
         codec,
+        new Http2Flushes(routes.holdings),
         new Http2MultiplexHandler(streams),
         connection.idleness,
         connection);
@@ -163,8 +165,17 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     if (!leavesAnswersUnread()) {
-      unread = streamHoldings.stream().filter(Holding::hasUnsentBytes).findFirst().orElse(null);
+      unread = firstWithUnsentBytes();
     }
+  }
+
+  private Holding firstWithUnsentBytes() {
+    for (Holding stream : streamHoldings) {
+      if (stream.hasUnsentBytes()) {
+        return stream;
+      }
+    }
+    return null;
   }
 
   private void ended(HttpConnection requests, Http2StreamChannel stream) {
@@ -187,7 +198,10 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
       long leftBytes = STREAM_BYTES + requests.holding.unsentBytes();
       holding.addUnsent(leftBytes);
       wire.write(Unpooled.EMPTY_BUFFER).addListener(_ -> holding.addUnsent(-leftBytes));
-      wire.executor().execute(() -> flush(wire));
+      if (!isFlushDue) {
+        isFlushDue = true;
+        wire.executor().execute(() -> flush(wire));
+      }
     }
   }
 
@@ -206,6 +220,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void flush(ChannelHandlerContext wire) {
+    isFlushDue = false;
     wire.flush();
     holding.report();
   }

@@ -1,10 +1,6 @@
 package io.tenure.edge.http;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
@@ -22,8 +18,8 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2HeadersFrame;
 import io.netty.handler.codec.http2.HttpConversionUtil;
+import io.netty.util.AsciiString;
 import io.netty.util.ReferenceCountUtil;
-import java.util.Locale;
 
 /**
  * Translates between one stream's frames and the handlers for HTTP/1.1. Netty has a codec for the
@@ -34,8 +30,7 @@ import java.util.Locale;
  * body may follow in others.
  */
 final class Http2StreamCodec extends ChannelDuplexHandler {
-  private static final ByteBuf END_OF_HEAD =
-      Unpooled.unreleasableBuffer(Unpooled.copiedBuffer("\r\n\r\n", ISO_8859_1));
+  private static final int LINE_END_BYTES = 2;
   private static final int STATUS_START = "HTTP/1.1 ".length();
   private static final int STATUS_DIGITS = 3;
 
@@ -107,20 +102,37 @@ final class Http2StreamCodec extends ChannelDuplexHandler {
   }
 
   private static Http2Headers readHead(ByteBuf bytes) {
-    int length = ByteBufUtil.indexOf(END_OF_HEAD, bytes) - bytes.readerIndex();
-    String[] lines = bytes.readString(length, ISO_8859_1).split("\r\n", -1);
-    bytes.skipBytes(END_OF_HEAD.readableBytes());
+    AsciiString status = readLine(bytes);
     Http2Headers head =
         new DefaultHttp2Headers()
-            .status(lines[0].substring(STATUS_START, STATUS_START + STATUS_DIGITS));
-    for (int i = 1; i < lines.length; i++) {
-      int colon = lines[i].indexOf(':');
-      String name = lines[i].substring(0, colon).toLowerCase(Locale.ROOT);
-      if (!HttpHeaderNames.CONNECTION.contentEquals(name)) {
-        head.add(name, lines[i].substring(colon + 1).strip());
+            .status(status.subSequence(STATUS_START, STATUS_START + STATUS_DIGITS, false));
+    for (AsciiString line = readLine(bytes); !line.isEmpty(); line = readLine(bytes)) {
+      int colon = line.indexOf(':', 0);
+      AsciiString name = line.subSequence(0, colon, false).toLowerCase();
+      if (!HttpHeaderNames.CONNECTION.equals(name)) {
+        head.add(name, trimmed(line, colon + 1));
       }
     }
     return head;
+  }
+
+  private static AsciiString readLine(ByteBuf bytes) {
+    byte[] line = new byte[bytes.bytesBefore((byte) '\n') + 1 - LINE_END_BYTES];
+    bytes.readBytes(line).skipBytes(LINE_END_BYTES);
+    return new AsciiString(line, /* copy= */ false);
+  }
+
+  /** Netty's own trimming would take the bytes of UTF-8 for blanks. */
+  private static AsciiString trimmed(AsciiString line, int from) {
+    int start = from;
+    int end = line.length();
+    while (start < end && line.charAt(start) <= ' ') {
+      start++;
+    }
+    while (start < end && line.charAt(end - 1) <= ' ') {
+      end--;
+    }
+    return line.subSequence(start, end, false);
   }
 
   /** A client that breaks the protocol or resets its stream is not news. */

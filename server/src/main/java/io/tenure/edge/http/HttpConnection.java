@@ -49,9 +49,8 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   static final int BELLS_BEFORE_CLOSING = 500 / ConnectionDrainer.BELL_MILLIS;
 
   final Client share;
+  final Routes routes;
   public final Holding holding;
-
-  private final Routes routes;
 
   /** Null unless some request waits, so that an ordinary one does not have to fetch a queue. */
   private ArrayDeque<FullHttpRequest> waiting;

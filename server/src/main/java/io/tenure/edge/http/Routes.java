@@ -24,6 +24,7 @@ import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.metering.CryptoQueue;
 import io.tenure.edge.metering.Holdings;
 import io.tenure.telemetry.Tracing;
+import io.tenure.wire.CallBody;
 import io.tenure.wire.CallerInfo;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -65,6 +66,9 @@ final class Routes {
   final OriginPolicy origins;
   final CryptoQueue crypto;
   final Flusher flusher;
+
+  /** It is empty between two calls. */
+  final CallBody.Writer bodyWriter = new CallBody.Writer();
 
   private final NodeControls node;
   private final AccessControl access;
@@ -330,15 +334,20 @@ final class Routes {
     boolean isPost = request.method().equals(POST);
     String key = Inputs.key(headers.get(KEY));
     String bodyName = isPost ? headers.get(RawBytes.BODY) : null;
+    String method = Inputs.method(Inputs.decode(rawMethod));
+    ByteString arguments =
+        isPost
+            ? argumentsOfPost(request, query, bodyName)
+            : Inputs.argumentsIn(query, headers.get(NULLS));
     var invocation =
         new Invocation(
-            object,
-            Inputs.method(Inputs.decode(rawMethod)),
-            isPost
-                ? argumentsOfPost(request, query, bodyName)
-                : Inputs.argumentsIn(query, headers.get(NULLS)),
+            bodyWriter
+                .object(object)
+                .method(method)
+                .key(isPost ? key : "")
+                .arguments(arguments)
+                .toBody(),
             !isPost,
-            isPost ? key : "",
             home,
             Inputs.isQuorumRead(headers.get(READ)),
             caller,

@@ -96,6 +96,7 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   private final Holding holding;
   private final ConnectionPermit permit;
   private final Flusher flusher;
+  private final CallBody.Writer bodyWriter;
   private final boolean wantsViews;
   private final ChannelFutureListener leaveOnClose = _ -> leave();
   private FullHttpRequest upgrade;
@@ -169,6 +170,7 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     this.channel = connection.context().channel();
     this.permit = ConnectionPermit.of(channel);
     this.flusher = flusher;
+    this.bodyWriter = connection.routes.bodyWriter;
     this.wantsViews = wantsViews;
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
   }
@@ -636,7 +638,7 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     countUnanswered(1);
     CallId id = frame.id;
     seat.call(
-        new CallBody.Writer().method(frame.method).key(frame.key).arguments(frame.arguments),
+        bodyWriter.method(frame.method).key(frame.key).arguments(frame.arguments),
         frame.bytesArgument,
         caller,
         frame.traceparent,

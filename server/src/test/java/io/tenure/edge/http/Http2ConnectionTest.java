@@ -10,6 +10,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tenure.edge.metering.ReadThrottle;
 import java.util.ArrayList;
@@ -189,6 +190,41 @@ class Http2ConnectionTest {
     client.send(add(1) + add(3) + add(5));
 
     assertThat(heard(DATA)).extracting(Frame::payload).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void onePassAnswersSeveralStreams_theyLeaveInOneWrite() {
+    connect(100 << 20, "");
+    client.send(add(1));
+    client.sendOnly(add(3) + add(5) + add(7));
+    client.wire.settle();
+    List<Integer> bytesInEachFlush = new ArrayList<>(List.of(0));
+    client
+        .channel
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void write(ChannelHandlerContext context, Object bytes, ChannelPromise done) {
+                int length = ((ByteBuf) bytes).readableBytes();
+                bytesInEachFlush.add(bytesInEachFlush.removeLast() + length);
+                context.write(bytes, done);
+              }
+
+              @Override
+              public void flush(ChannelHandlerContext context) {
+                bytesInEachFlush.add(0);
+                context.flush();
+              }
+            });
+
+    assertThat(heard(DATA))
+        .containsExactlyInAnyOrder(
+            new Frame(DATA, 1, "1"),
+            new Frame(DATA, 3, "2"),
+            new Frame(DATA, 5, "3"),
+            new Frame(DATA, 7, "4"));
+    assertThat(bytesInEachFlush).filteredOn(bytes -> bytes > 0).hasSize(1);
   }
 
   @Test
