@@ -346,6 +346,7 @@ final class RunningReplica {
     }
     twoVotersAtIndex = Math.max(twoVotersAtIndex, probe.getTwoVotersAtIndex());
     Standing own = standing();
+    Probation probation = context.shared().probation();
     Answer.Builder answer =
         Answer.newBuilder()
             .setNonce(probe.getNonce())
@@ -364,7 +365,9 @@ final class RunningReplica {
             .setAppliedIndex(engine.lastApplied())
             .setPlacementRevision(placement.get().revision())
             .setNewestRevision(Math.max(placement.get().revision(), heardRevision))
-            .setProbeRevision(probe.getPlacementRevision());
+            .setProbeRevision(probe.getPlacementRevision())
+            .setErrandNanos(Math.max(engine.errands.worstNanos(), probation.slowErrandNanos()))
+            .setIsOnProbation(probation.isOn());
     if (!gate.mayStand()) {
       answer
           .setHeardCommitted(gate.hearsay().committed().toLogEnd())
