@@ -25,7 +25,7 @@ There were no system calls to save. The profile had no `epoll_ctl` and no second
 
 Those thirty objects exist for what is left over: half a message, a backlog, or bytes for which the kernel has no room. So `DirectSocket` stands between epoll and Netty's channel, and uses them only then.
 
-- A read goes into a buffer of the loop. If it is exactly one request or one frame, it is served from there. Anything else goes down the pipeline unchanged.
+- A read goes into a buffer of the loop. If it is exactly one request or one frame, it is served from there. ([Several frames are too](from-socket-to-call.md), by now.) Anything else goes down the pipeline unchanged.
 - A write of up to 16 KiB is put together in a buffer of the loop and given to the kernel. Only its rest goes down the pipeline.
 - Once bytes have entered the pipeline, all later ones in that direction follow them, until it is empty again.
 - With TLS the same is done around the connection's own engine, for a read that is exactly one record.
