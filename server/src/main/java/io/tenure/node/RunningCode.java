@@ -48,9 +48,6 @@ final class RunningCode implements CodeGate {
   /** By their slots in the will. */
   private final AtomicReferenceArray<Run> running = new AtomicReferenceArray<>(Will.SLOTS);
 
-  /** Hashes of the objects and methods that have lately got to their end. */
-  private final int[] finished = new int[1 << 16];
-
   private volatile boolean isClosed;
 
   RunningCode(Holds holds, Will will, long heapBytes) {
@@ -65,24 +62,24 @@ final class RunningCode implements CodeGate {
     long suspect = Suspects.of(object, kind == Kind.EFFECT);
     long narrowed = Suspects.narrowed(suspect, method.hashCode());
     Optional<Hold> hold =
-        holds.on(suspect, object, nowNanos).or(() -> holds.on(narrowed, object, nowNanos));
+        holds.mayHoldAny()
+            ? holds.on(suspect, object, nowNanos).or(() -> holds.on(narrowed, object, nowNanos))
+            : Optional.empty();
     if (hold.isPresent()) {
       return Outcome.notRun("the " + Suspects.explain(hold.get()));
     } else if (isClosed) {
       return ENDING;
     }
     Thread thread = Thread.currentThread();
-    int hash = Long.hashCode(narrowed);
-    int index = hash & (finished.length - 1);
     long beganMillis = System.currentTimeMillis();
     int systemId = thread instanceof TurnThread turn ? turn.systemId() : 0;
-    int slot = will.begin(suspect, method, systemId, finished[index] != hash, beganMillis);
+    int slot = will.begin(suspect, method, systemId, !holds.hasRun(narrowed), beganMillis);
     long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
     Outcome outcome =
         watch(new Run(kind, slot, narrowed, thread, beganMillis, allocatedBytes), code);
     // Any other run may have stopped early, for want of its state or of another's answer.
     if (outcome instanceof Outcome.Returned || outcome instanceof Outcome.Rejected) {
-      finished[index] = hash;
+
       holds.acquit(narrowed, nowNanos);
     }
     return outcome;

@@ -17,19 +17,20 @@ import java.util.RandomAccess;
  */
 public final class Rows extends AbstractList<Map.Entry<ByteString, ByteString>>
     implements RandomAccess {
-  /** A row has two parts: its key, and then its value. */
-  private static final int PARTS = 2;
+  /** Where its key starts, where its value starts, and where that ends. */
+  private static final int BOUNDS = 3;
 
   private byte[][] arrays;
-
-  /** The start and the end of each part. */
   private int[] bounds;
+
+  /** Null unless some row's key does not lie before its value. Then it has those keys. */
+  private byte[][] separateKeys;
 
   private int size;
 
   public Rows(int capacity) {
-    arrays = new byte[PARTS * capacity][];
-    bounds = new int[2 * arrays.length];
+    arrays = new byte[capacity][];
+    bounds = new int[BOUNDS * capacity];
   }
 
   /** Returns the list itself, if that is of this class. */
@@ -44,15 +45,34 @@ public final class Rows extends AbstractList<Map.Entry<ByteString, ByteString>>
 
   /** Adds a row whose value follows its key. */
   public void add(byte[] array, int keyStart, int valueStart, int end) {
-    int key = addRow();
-    setPart(key, array, keyStart, valueStart);
-    setPart(key + 1, array, valueStart, end);
+    if (size == arrays.length) {
+      arrays = Arrays.copyOf(arrays, Math.max(1, 2 * size));
+      bounds = Arrays.copyOf(bounds, BOUNDS * arrays.length);
+      separateKeys = separateKeys == null ? null : Arrays.copyOf(separateKeys, arrays.length);
+    }
+    arrays[size] = array;
+    bounds[BOUNDS * size] = keyStart;
+    bounds[BOUNDS * size + 1] = valueStart;
+    bounds[BOUNDS * size + 2] = end;
+    if (separateKeys != null) {
+      separateKeys[size] = null;
+    }
+    size++;
   }
 
   public void add(ByteString key, ByteString value) {
-    int part = addRow();
-    setPart(part, new ByteSpan(key));
-    setPart(part + 1, new ByteSpan(value));
+    var span = new ByteSpan(value);
+    add(span.array(), 0, span.start(), span.end());
+    setLastKey(key.toByteArray());
+  }
+
+  private void setLastKey(byte[] key) {
+    separateKeys = separateKeys != null ? separateKeys : new byte[arrays.length][];
+    separateKeys[size - 1] = key;
+  }
+
+  private boolean hasSeparateKey(int row) {
+    return separateKeys != null && separateKeys[row] != null;
   }
 
   @Override
@@ -79,35 +99,35 @@ public final class Rows extends AbstractList<Map.Entry<ByteString, ByteString>>
   @Override
   public Map.Entry<ByteString, ByteString> get(int row) {
     Objects.checkIndex(row, size);
-    return Map.entry(part(PARTS * row), value(row));
+    return Map.entry(wrap(keyArray(row), keyStart(row), keyEnd(row)), value(row));
   }
 
   public ByteString value(int row) {
-    return part(PARTS * row + 1);
+    return wrap(valueArray(row), valueStart(row), valueEnd(row));
   }
 
   public byte[] keyArray(int row) {
-    return arrays[PARTS * row];
+    return hasSeparateKey(row) ? separateKeys[row] : arrays[row];
   }
 
   public int keyStart(int row) {
-    return bounds[2 * PARTS * row];
+    return bounds[BOUNDS * row];
   }
 
   public int keyEnd(int row) {
-    return bounds[2 * PARTS * row + 1];
+    return hasSeparateKey(row) ? separateKeys[row].length : valueStart(row);
   }
 
   public byte[] valueArray(int row) {
-    return arrays[PARTS * row + 1];
+    return arrays[row];
   }
 
   public int valueStart(int row) {
-    return bounds[2 * PARTS * row + 2];
+    return bounds[BOUNDS * row + 1];
   }
 
   public int valueEnd(int row) {
-    return bounds[2 * PARTS * row + 3];
+    return bounds[BOUNDS * row + 2];
   }
 
   /** Those of its key and its value. */
@@ -120,34 +140,15 @@ public final class Rows extends AbstractList<Map.Entry<ByteString, ByteString>>
   public Rows reversed() {
     var copy = new Rows(size);
     for (int row = size - 1; row >= 0; row--) {
-      int key = copy.addRow();
-      copy.setPart(key, keyArray(row), keyStart(row), keyEnd(row));
-      copy.setPart(key + 1, valueArray(row), valueStart(row), valueEnd(row));
+      copy.add(valueArray(row), keyStart(row), valueStart(row), valueEnd(row));
+      if (hasSeparateKey(row)) {
+        copy.setLastKey(separateKeys[row]);
+      }
     }
     return copy;
   }
 
-  /** Returns the place of the new row's key. */
-  private int addRow() {
-    if (PARTS * size == arrays.length) {
-      arrays = Arrays.copyOf(arrays, PARTS * Math.max(1, 2 * size));
-      bounds = Arrays.copyOf(bounds, 2 * arrays.length);
-    }
-    return PARTS * size++;
-  }
-
-  private void setPart(int part, ByteSpan span) {
-    setPart(part, span.array(), span.start(), span.end());
-  }
-
-  private void setPart(int part, byte[] array, int start, int end) {
-    arrays[part] = array;
-    bounds[2 * part] = start;
-    bounds[2 * part + 1] = end;
-  }
-
-  private ByteString part(int part) {
-    int start = bounds[2 * part];
-    return UnsafeByteOperations.unsafeWrap(arrays[part], start, bounds[2 * part + 1] - start);
+  private static ByteString wrap(byte[] array, int start, int end) {
+    return UnsafeByteOperations.unsafeWrap(array, start, end - start);
   }
 }

@@ -15,6 +15,7 @@ import io.tenure.wire.StateKeys;
 import io.tenure.wire.WakeUp;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -81,7 +82,9 @@ public final class AlarmTimers {
 
   /** Sets the object's timer if this commit changes its alarms. */
   public void committing(AlarmOwner activation, Commit commit) {
-    for (Entry write : commit.systemWrites()) {
+    List<Entry> writes = commit.systemWrites();
+    for (int i = 0; i < writes.size(); i++) {
+      Entry write = writes.get(i);
       if (write.getKey().equals(StateKeys.ALARMS)) {
         boolean hasAlarms = write.getValue().size() >= Long.BYTES;
         set(

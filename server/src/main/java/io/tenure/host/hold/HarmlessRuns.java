@@ -20,9 +20,17 @@ final class HarmlessRuns {
     slots.setOpaque(slotOf(suspect), run);
   }
 
+  boolean hasRun(long suspect) {
+    return isOf(slots.getOpaque(slotOf(suspect)), suspect);
+  }
+
+  private static boolean isOf(long run, long suspect) {
+    return run != 0 && (run ^ suspect) >>> Integer.SIZE == 0;
+  }
+
   boolean hasRunSince(long suspect, long sinceNanos) {
     long run = slots.getOpaque(slotOf(suspect));
-    return run != 0 && (run ^ suspect) >>> Integer.SIZE == 0 && (int) run - tick(sinceNanos) > 0;
+    return isOf(run, suspect) && (int) run - tick(sinceNanos) > 0;
   }
 
   private static int slotOf(long suspect) {

@@ -116,6 +116,16 @@ public final class Holds {
     }
   }
 
+  /** Whether this code has lately been {@linkplain #acquit acquitted} in this process. */
+  public boolean hasRun(long suspect) {
+    return harmless.hasRun(suspect);
+  }
+
+  /** If not, {@link #on} finds nothing. */
+  public boolean mayHoldAny() {
+    return !terms.isEmpty();
+  }
+
   /** Returns whether {@link #acquit} has changed the deaths since this was last asked. */
   public synchronized boolean takeNewAcquittals() {
     boolean hadAny = hasNewAcquittals;

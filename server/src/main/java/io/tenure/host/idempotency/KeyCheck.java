@@ -39,6 +39,10 @@ public final class KeyCheck {
   private final List<EarlierHome> earlierHomes;
   private long newestStoredMillis;
   private long newestRecentMillis = Keys.NO_TIME;
+
+  /** Whether any of its records here has named a marker. */
+  private boolean hasRecordedMarkers;
+
   private boolean hasStoredOpaqueKeys;
   private long lastForgottenBatch;
   private int largestResultBytes;
@@ -72,11 +76,15 @@ public final class KeyCheck {
    */
   public boolean isCertainlyNew(KeyedRequest request, long oldestFreshMillis) {
     long millis = request.keyMillis();
-    return millis != Keys.NO_TIME
+    return !mayBeStored(request)
         && millis > newestRecentMillis
-        && millis > newestStoredMillis
         && millis >= oldestFreshMillis
         && oldKeys == null;
+  }
+
+  /** False if storage cannot have the call's key in any form. */
+  public boolean mayBeStored(KeyedRequest request) {
+    return request.keyMillis() == Keys.NO_TIME || request.keyMillis() <= newestStoredMillis;
   }
 
   /** Returns null if storage has to be asked, or has been and has not answered yet. */
@@ -141,15 +149,18 @@ public final class KeyCheck {
     if (own == null || !keys.hasRivalKey() || isAnswerTo(request, own)) {
       return own;
     }
-    String rivalKey = keys.getRivalKey();
-    FoundKey rival = checkKey(request, rivalKey, millis, storedRival, recent, horizonMillis);
+    // Deriving a marker takes a SHA-256, and only a call with a token leaves one.
+    FoundKey rival =
+        keys.getIsRivalTheMarker() && !hasRecordedMarkers
+            ? checkStored(request, millis, storedRival, horizonMillis)
+            : checkKey(request, keys.getRivalKey(), millis, storedRival, recent, horizonMillis);
     if (rival == null) {
       return null;
     }
     request.takeOver(rival.getRecord());
     if (SharedKeys.isOfHalfDoneTurn(rival.getRecord(), request.call)
         && Fingerprints.match(rival.getRecord(), request)) {
-      request.deriveKeysFrom(rivalKey);
+      request.deriveKeysFrom(keys.getRivalKey());
     }
     boolean wasUsed = rival.hasRecord() ? isUsedByAClient(rival.getRecord()) : rival.getExpired();
     return wasUsed ? RIVAL_WAS_USED : own;
@@ -168,9 +179,14 @@ public final class KeyCheck {
       RecentKeys recent,
       long horizonMillis) {
     KeyRecord record = millis > newestRecentMillis ? null : recent.find(this, key);
-    if (record != null) {
-      return FoundKey.newBuilder().setRecord(record).build();
-    }
+    return record != null
+        ? FoundKey.newBuilder().setRecord(record).build()
+        : checkStored(request, millis, stored, horizonMillis);
+  }
+
+  /** For a key that is not among the recent ones. */
+  private FoundKey checkStored(
+      KeyedRequest request, long millis, FoundKey stored, long horizonMillis) {
     if (millis != Keys.NO_TIME && millis < horizonMillis) {
       return FoundKey.newBuilder().setExpired(true).build();
     }
@@ -241,7 +257,8 @@ public final class KeyCheck {
     return request.storedKeys() == null ? -1 : request.storedKeys().askedAtBatch;
   }
 
-  void recorded(long millis, int resultBytes) {
+  void recorded(long millis, int resultBytes, boolean namesMarker) {
+    hasRecordedMarkers |= namesMarker;
     largestResultBytes = Math.max(largestResultBytes, resultBytes);
     newestRecentMillis = Math.max(newestRecentMillis, millis);
   }

@@ -26,8 +26,7 @@ public abstract class KeyedRequest {
   protected KeyedRequest(Call call) {
     this.call = call;
     this.packedKey = Keys.packed(call.body().text(), call.body().keyAt());
-    // With a caller, the key that was sent may be another one.
-    this.usualSpelling = packedKey != null && call.isPlain() ? null : UsualSpelling.of(call);
+    this.usualSpelling = UsualSpelling.of(call, packedKey != null);
   }
 
   protected final long timeOfKey() {

@@ -92,14 +92,14 @@ public final class RecentKeys {
   /** Adds the record, and the markers that it names. */
   public void add(KeyCheck owner, CommitKey key, long batch, long nowNanos) {
     long millis = key.millis();
-    owner.recorded(millis, key.resultEnd() - key.resultStart());
+    KeyRecord rest = key.rest();
+    owner.recorded(millis, key.resultEnd() - key.resultStart(), !rest.getMarkerKey().isEmpty());
     int size = key.copyBytes();
     byte[] page = pageWithRoomFor(size);
     int start = lastPageBytes;
     key.copyTo(page, start);
     lastPageBytes += size;
 
-    KeyRecord rest = key.rest();
     if (!rest.getMarkerKey().isEmpty()) {
       add(owner, hashOf(owner, rest.getMarkerKey()), millis, start, 0, batch, nowNanos);
       if (!rest.getTokenMarkerKey().isEmpty()) {

@@ -32,8 +32,12 @@ public final class UsualSpelling {
   }
 
   /** Returns null unless the key is a client's, and is written in an unusual way. */
-  public static UsualSpelling of(Call call) {
-    if (call.getEdgeKey() || call.hasOrigin() || !call.body().hasKey()) {
+  static UsualSpelling of(Call call, boolean isKeyPacked) {
+    // With a caller, the key that was sent may be another than the call's own.
+    if ((isKeyPacked && call.isPlain())
+        || call.getEdgeKey()
+        || call.hasOrigin()
+        || !call.body().hasKey()) {
       return null;
     }
     String sent = KeySpellings.sentIn(call);

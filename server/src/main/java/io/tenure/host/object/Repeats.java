@@ -99,7 +99,10 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
     if (keys.oldKeys() != null) {
       new OldKeyCheck(this, keys.oldKeys()).askIfNeeded(request);
     }
-    if (!request.needsKeyCheck() || keys.hasFreshLookup(request) || check(request) != null) {
+    if (!request.needsKeyCheck()
+        || !keys.mayBeStored(request)
+        || keys.hasFreshLookup(request)
+        || check(request) != null) {
       return;
     }
     StoredKeys stored = request.beginLookup();

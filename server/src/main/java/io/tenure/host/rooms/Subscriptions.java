@@ -20,7 +20,23 @@ import java.util.Map;
  * edge's sockets: they are taken only in an unbroken sequence, and only while it lasts.
  */
 public final class Subscriptions {
-  public record Id(Address edge, long number) {}
+  /**
+   * Every call of a socket looks one up, and a record's own methods are slow where they are cold.
+   */
+  public record Id(Address edge, long number) {
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public boolean equals(Object other) {
+      return other instanceof Id id
+          && number == id.number
+          && (edge == id.edge || edge.equals(id.edge));
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * edge.node().hashCode() + Long.hashCode(number);
+    }
+  }
 
   /** Roughly what the records of one subscription take. */
   private static final int OVERHEAD_BYTES = 200;

@@ -57,7 +57,7 @@ final class Binder {
       if (in.nextToken() != JsonToken.START_OBJECT) {
         throw ArgumentText.refusalOf(arguments.json(), "the arguments must be a JSON object");
       }
-      var marks = new GetterMarks(arguments.json()::toStringUtf8);
+      GetterMarks marks = null;
       for (String name = in.nextName(); name != null; name = in.nextName()) {
         JsonToken first = in.nextToken();
         if (first == JsonToken.VALUE_NULL && isAddedByAnotherJar(name, arguments.reading())) {
@@ -66,6 +66,9 @@ final class Binder {
         int index = indexOf(name);
         UserParameter parameter = parameters.get(index);
         boolean isString = first == JsonToken.VALUE_STRING;
+        if (marks == null && !parameter.isSimple()) {
+          marks = new GetterMarks(arguments.json()::toStringUtf8);
+        }
         values[index] =
             arguments.fromQuery() && isString
                 ? parameter.readFromQuery(in, arguments.strings().contains(name))

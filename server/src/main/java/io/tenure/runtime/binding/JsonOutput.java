@@ -1,28 +1,27 @@
 package io.tenure.runtime.binding;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.scheduling.TurnThread;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /** Collects JSON, and fails as soon as a limit is passed, rather than once the heap is full. */
 final class JsonOutput extends OutputStream {
   /** A large value stays in several arrays, because joining them would need twice its size. */
   private static final int JOINED_BYTES = 1 << 20;
 
+  private static final int FIRST_BYTES = 64;
+  private static final int MOST_KEPT_BYTES = 64 << 10;
+
   private String what;
   private int limitBytes;
   private ByteString joined = ByteString.EMPTY;
 
-  /** What has come since. A small value comes in one piece, which is then not copied again. */
-  private final List<byte[]> pieces = new ArrayList<>();
+  /** What has come since. It is used again for the next value, unless it has grown large. */
+  private byte[] gathered = new byte[FIRST_BYTES];
 
-  private int piecesBytes;
+  private int gatheredBytes;
 
   void limit(String name, int mostBytes) {
     what = name;
@@ -36,30 +35,36 @@ final class JsonOutput extends OutputStream {
 
   @Override
   public void write(byte[] more, int offset, int length) {
-    if (length > limitBytes - joined.size() - piecesBytes) {
+    if (length > limitBytes - joined.size() - gatheredBytes) {
       throw new Violation(what + " is larger than " + (limitBytes >> 20) + " MiB");
     }
-    if (length > JOINED_BYTES - piecesBytes) {
-      TurnThread.noteOutput(piecesBytes);
-      joined = take();
+    if (length > JOINED_BYTES - gatheredBytes) {
+      TurnThread.noteOutput(gatheredBytes);
+      joined = join();
     }
-    pieces.add(Arrays.copyOfRange(more, offset, offset + length));
-    piecesBytes += length;
+    if (length > gathered.length - gatheredBytes) {
+      int grownBytes = gatheredBytes < MOST_KEPT_BYTES ? 2 * gatheredBytes : 4 * gatheredBytes;
+      gathered =
+          Arrays.copyOf(
+              gathered, Math.max(gatheredBytes + length, Math.min(grownBytes, JOINED_BYTES)));
+    }
+    System.arraycopy(more, offset, gathered, gatheredBytes, length);
+    gatheredBytes += length;
   }
 
-  /** Returns all that was written, and keeps none of it. */
+  /** Returns all that was written. */
   ByteString take() {
-    byte[] last = pieces.size() == 1 ? pieces.getFirst() : joinPieces();
-    ByteString all = joined.concat(UnsafeByteOperations.unsafeWrap(last));
-    joined = ByteString.EMPTY;
-    pieces.clear();
-    piecesBytes = 0;
+    ByteString all = join();
+    gathered = gathered.length > MOST_KEPT_BYTES ? new byte[FIRST_BYTES] : gathered;
     return all;
   }
 
-  private byte[] joinPieces() {
-    ByteBuffer whole = ByteBuffer.allocate(piecesBytes);
-    pieces.forEach(whole::put);
-    return whole.array();
+  private ByteString join() {
+    ByteString last = ByteString.copyFrom(gathered, 0, gatheredBytes);
+    ByteString all = joined.isEmpty() ? last : joined.concat(last);
+    joined = ByteString.EMPTY;
+
+    gatheredBytes = 0;
+    return all;
   }
 }

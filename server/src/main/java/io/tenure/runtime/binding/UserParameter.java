@@ -137,6 +137,11 @@ final class UserParameter {
     return name;
   }
 
+  /** Whether its values have no members, of which some might be getters. */
+  boolean isSimple() {
+    return boxedClass == String.class || boxedClass == Long.class || boxedClass == Integer.class;
+  }
+
   /** An Optional is sent as what it holds. */
   TypeShapes.Parameter describe() {
     return new TypeShapes.Parameter(name, type, hasDefault || nullable || empty != null);
