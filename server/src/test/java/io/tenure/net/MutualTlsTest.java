@@ -14,11 +14,15 @@ import io.tenure.security.certificates.CertifiedKey;
 import io.tenure.security.certificates.NodeIdentity;
 import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Call;
 import io.tenure.wire.Death;
 import io.tenure.wire.Deaths;
 import io.tenure.wire.Echo;
+import io.tenure.wire.Events;
 import io.tenure.wire.NodeInfo;
+import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.RaftMessage;
+import io.tenure.wire.Reply;
 import io.tenure.wire.Role;
 import io.tenure.wire.WitnessOrders;
 import java.io.IOException;
@@ -76,6 +80,21 @@ class MutualTlsTest {
 
       assertThat(received.take()).isEqualTo(HARMLESS);
       assertThat(target.tally.refusedMessages).hasValue(2);
+    }
+  }
+
+  @Test
+  void anEdgeHidesAHostsMessagesAmongItsCalls_onlyItsOwnArrive() throws Exception {
+    Call own = Call.newBuilder().setId(1).build();
+    Call ofObject = own.toBuilder().setMethod("m").setOrigin(ObjectOrigin.newBuilder()).build();
+    try (RawPeer peer = connect(issue(authority, edge, DAY))) {
+      peer.greetAs(edge)
+          .send(own, ofObject, Reply.getDefaultInstance(), Events.getDefaultInstance(), own);
+      peer.send(HARMLESS);
+
+      assertThat(List.of(received.take(), received.take(), received.take()))
+          .containsExactly(own, own, HARMLESS);
+      assertThat(target.tally.refusedMessages).hasValue(3);
     }
   }
 
