@@ -1,5 +1,7 @@
 package io.tenure.host;
 
+import io.tenure.wire.Operations;
+import io.tenure.wire.Operation;
 import com.google.protobuf.Message;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -280,7 +282,7 @@ public final class StubbedHost {
 
   private BatchResult applied(Batch batch) {
     saidItIsFull = batch.getHostIsFull();
-    for (ProtoOperation operation : Batches.operationsOf(batch)) {
+    for (Operation operation : othersIn(batch)) {
       if (operation.hasTakeShares() && inheritsEverything) {
         shares.or(Shares.decode(operation.getTakeShares()));
       } else if (operation.hasGiveUpShares()) {
@@ -300,6 +302,11 @@ public final class StubbedHost {
     return result.build();
   }
 
+  /** Its operations but for commits, whose decoding would count as the host's own cost. */
+  private static List<Operation> othersIn(Batch batch) {
+    return Operations.of(batch).stream().filter(it -> !it.isCommit()).map(Operations.Step::other).toList();
+  }
+
   private BatchResult resultOf(Batch batch) {
     BatchResult.Builder result =
         BatchResult.newBuilder()
@@ -308,7 +315,7 @@ public final class StubbedHost {
             .setNumber(batch.getNumber())
             .setIndex(batch.getNumber())
             .setVerdict(BatchResult.Verdict.APPLIED);
-    for (ProtoOperation operation : Batches.operationsOf(batch)) {
+    for (Operation operation : othersIn(batch)) {
       if (operation.hasClaim() && (claimsLose || operation.getClaim().getInheritedEpoch() == 0)) {
         result.addClaims(ClaimResult.newBuilder().setObject(operation.getObject()).setLease(lease));
       }

@@ -33,6 +33,7 @@ final class EffectRunner {
   private static final int MOST_PER_OBJECT = 64;
   private static final int MOST_PER_LOOP = 10_000;
   private static final Duration TIME_LIMIT = Duration.ofMinutes(30);
+ private static final Duration PAUSE_FOR_ROOM = Duration.ofSeconds(1);
 
   /**
    * An owner that is without its lease for less, as during an election, has probably not been
@@ -165,6 +166,7 @@ final class EffectRunner {
     private final Backoff backoff =
         new Backoff(outbox.context, Duration.ofSeconds(1), Duration.ofMinutes(1));
     private int attempts;
+ private boolean hasFailedInHook;
     boolean isCancelled;
 
     /** Null unless the effect has ended, and its hook is due. */
@@ -210,17 +212,24 @@ final class EffectRunner {
 
     void runAgainWithRoomFor(int resultBytes) {
       outbox.payloads.idle(item);
-      backoff.pauseBefore(
-          () -> {
-            if (outbox.isClosed() || isCancelled) {
-              return;
-            } else if (results.hostHasRoomFor(resultBytes)) {
-              queue();
-              startWaiting();
-            } else {
-              runAgainWithRoomFor(resultBytes);
-            }
-          });
+      backoff.pauseBefore(() -> queueOnceThereIsRoomFor(resultBytes));
+    }
+
+    /**
+     * Waiting for room is no failure. So an effect whose hook has never failed looks often, and gets
+     * the room that comes free before those whose hooks would keep it.
+     */
+    private void queueOnceThereIsRoomFor(int resultBytes) {
+      if (outbox.isClosed() || isCancelled) {
+        return;
+      } else if (results.hostHasRoomFor(resultBytes)) {
+        queue();
+        startWaiting();
+      } else if (hasFailedInHook) {
+        runAgainWithRoomFor(resultBytes);
+      } else {
+        outbox.context.loop().after(PAUSE_FOR_ROOM.toNanos(), () -> queueOnceThereIsRoomFor(resultBytes));
+      }
     }
 
     /** Its events go first. */
@@ -242,8 +251,8 @@ final class EffectRunner {
       if (isCancelled || !results.isWorthDropping(resultBytes)) {
         return true;
       }
-      completion = null;
-      results.add(stage, -resultBytes);
+      hasFailedInHook = true;
+ completion = null; results.add(stage, -resultBytes);
       runAgainWithRoomFor(resultBytes);
       return false;
     }
