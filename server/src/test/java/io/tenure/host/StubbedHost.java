@@ -1,7 +1,5 @@
 package io.tenure.host;
 
-import io.tenure.wire.Operations;
-import io.tenure.wire.Operation;
 import com.google.protobuf.Message;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -11,7 +9,6 @@ import io.tenure.flow.NodeBudget;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
-import io.tenure.legacy.ProtoOperation;
 import io.tenure.loop.Loop;
 import io.tenure.quillroom.Board;
 import io.tenure.quillroom.Chat;
@@ -23,7 +20,6 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
-import io.tenure.wire.Batches;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.ClaimResult;
@@ -35,6 +31,8 @@ import io.tenure.wire.Group;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Load;
 import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Operation;
+import io.tenure.wire.Operations;
 import io.tenure.wire.Page;
 import io.tenure.wire.PresenceReport;
 import io.tenure.wire.Question;
@@ -304,7 +302,10 @@ public final class StubbedHost {
 
   /** Its operations but for commits, whose decoding would count as the host's own cost. */
   private static List<Operation> othersIn(Batch batch) {
-    return Operations.of(batch).stream().filter(it -> !it.isCommit()).map(Operations.Step::other).toList();
+    return Operations.of(batch).stream()
+        .filter(it -> !it.isCommit())
+        .map(Operations.Step::other)
+        .toList();
   }
 
   private BatchResult resultOf(Batch batch) {

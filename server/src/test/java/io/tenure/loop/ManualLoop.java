@@ -3,7 +3,6 @@ package io.tenure.loop;
 import static java.util.Comparator.comparingLong;
 
 import java.util.PriorityQueue;
-import java.util.function.Supplier;
 
 /** A loop on which time passes only when a test says so. */
 public final class ManualLoop implements Loop {
@@ -13,7 +12,7 @@ public final class ManualLoop implements Loop {
       new PriorityQueue<>(comparingLong(Task::dueNanos).thenComparingLong(Task::serial));
   private long nowNanos;
   private long serial;
-  private long millisAfterNextReading;
+
   private long wallOffsetMillis = 1_800_000_000_000L;
 
   public void runFor(long millis) {
@@ -31,22 +30,13 @@ public final class ManualLoop implements Loop {
     nowNanos += millis * 1_000_000;
   }
 
-  /** Runs the code, and lets so much time pass after its first look at the clock. */
-  public <T> T taking(long millis, Supplier<T> code) {
-    millisAfterNextReading = millis;
-    return code.get();
-  }
-
   public void jumpWallClock(long millis) {
     wallOffsetMillis += millis;
   }
 
   @Override
   public long nanoTime() {
-    long readNanos = nowNanos;
-    standStill(millisAfterNextReading);
-    millisAfterNextReading = 0;
-    return readNanos;
+    return nowNanos;
   }
 
   @Override

@@ -155,7 +155,8 @@ final class CallOuts {
     }
     if (wasLocked && !activation.isLocked()) {
       runner.woundWait().unlocked();
-      // A sweep may find the object between two holders, and the next must have time to use its lock.
+      // A sweep may find the object between two holders, and the next must have time to use its
+      // lock.
       runner.woundWait().giveUpHopelessCalls(tenancy.nanoTime());
       var _ = new Expiry(runner).dropExpired();
     }

@@ -33,7 +33,7 @@ final class EffectRunner {
   private static final int MOST_PER_OBJECT = 64;
   private static final int MOST_PER_LOOP = 10_000;
   private static final Duration TIME_LIMIT = Duration.ofMinutes(30);
- private static final Duration PAUSE_FOR_ROOM = Duration.ofSeconds(1);
+  private static final Duration PAUSE_FOR_ROOM = Duration.ofSeconds(1);
 
   /**
    * An owner that is without its lease for less, as during an election, has probably not been
@@ -166,7 +166,7 @@ final class EffectRunner {
     private final Backoff backoff =
         new Backoff(outbox.context, Duration.ofSeconds(1), Duration.ofMinutes(1));
     private int attempts;
- private boolean hasFailedInHook;
+    private boolean hasFailedInHook;
     boolean isCancelled;
 
     /** Null unless the effect has ended, and its hook is due. */
@@ -216,8 +216,8 @@ final class EffectRunner {
     }
 
     /**
-     * Waiting for room is no failure. So an effect whose hook has never failed looks often, and gets
-     * the room that comes free before those whose hooks would keep it.
+     * Waiting for room is no failure. So an effect whose hook has never failed looks often, and
+     * gets the room that comes free before those whose hooks would keep it.
      */
     private void queueOnceThereIsRoomFor(int resultBytes) {
       if (outbox.isClosed() || isCancelled) {
@@ -228,7 +228,10 @@ final class EffectRunner {
       } else if (hasFailedInHook) {
         runAgainWithRoomFor(resultBytes);
       } else {
-        outbox.context.loop().after(PAUSE_FOR_ROOM.toNanos(), () -> queueOnceThereIsRoomFor(resultBytes));
+        outbox
+            .context
+            .loop()
+            .after(PAUSE_FOR_ROOM.toNanos(), () -> queueOnceThereIsRoomFor(resultBytes));
       }
     }
 
@@ -252,7 +255,8 @@ final class EffectRunner {
         return true;
       }
       hasFailedInHook = true;
- completion = null; results.add(stage, -resultBytes);
+      completion = null;
+      results.add(stage, -resultBytes);
       runAgainWithRoomFor(resultBytes);
       return false;
     }

@@ -39,7 +39,8 @@ class ColdReceiverTest {
 
   private void runTaking(TurnTask task) {
     long startedNanos = loop.nanoTime();
-    Outcome outcome = loop.taking(codeMillis, () -> task.run(startedNanos));
+    Outcome outcome = task.run(startedNanos);
+    loop.standStill(codeMillis);
     long endedNanos = loop.nanoTime();
     task.finished(outcome, endedNanos - startedNanos, endedNanos);
   }
