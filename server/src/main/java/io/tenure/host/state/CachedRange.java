@@ -104,7 +104,8 @@ public final class CachedRange {
 
   boolean endsAbove(byte[] key) {
     byte[] limit = to;
-    return key.length > 0 && limit.length > 0 && key[0] != limit[0]
+    boolean differAtOnce = key.length > 0 && limit.length > 0 && key[0] != limit[0];
+    return differAtOnce
         ? Byte.compareUnsigned(key[0], limit[0]) < 0
         : Arrays.compareUnsigned(key, limit) < 0;
   }
