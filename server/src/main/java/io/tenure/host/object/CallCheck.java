@@ -82,6 +82,9 @@ public final class CallCheck {
     if (call.getOrigin().hasEnvelope() && (method.isEmpty() || method.contains("("))) {
       return Replies.error(Status.UNKNOWN_METHOD, "a message must name a method of its receiver");
     }
+    if (call.hasOrigin() && Methods.isSignal(method)) {
+      return null;
+    }
     if (Methods.isOperators(method) && call.getObject().equals(RegistryCalls.OBJECT)) {
       return Replies.error(
           Status.FORBIDDEN, "this object holds the cluster's code, and only a deploy changes it");

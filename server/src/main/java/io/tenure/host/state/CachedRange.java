@@ -92,12 +92,21 @@ public final class CachedRange {
     return slots.length + rows.length;
   }
 
-  /** Asks memory for all the rows at once. */
-  void touchAll() {
+  /**
+   * Asks memory for some rows at once, whereas a reader would wait for each in turn. Their lengths
+   * are not known yet, so unless they are most of the range it asks only for their starts.
+   */
+  void touchRows(int firstIndex, int endIndex) {
     byte[] all = rows;
     int sum = 0;
-    for (int at = 0; at < end; at += CACHE_LINE_BYTES) {
-      sum += all[at];
+    if (2 * (endIndex - firstIndex) > slots.length) {
+      for (int at = 0; at < end; at += CACHE_LINE_BYTES) {
+        sum += all[at];
+      }
+    } else {
+      for (int index = firstIndex; index < endIndex; index++) {
+        sum += all[startOf(index)];
+      }
     }
     touched = sum;
   }

@@ -34,7 +34,7 @@ public final class StateCache {
   private static final int LATER_STRETCH_BYTES = 120;
 
   private static final int RECENT_TURNS = 16;
-  private static final int MANY_ENTRIES = 4;
+  
 
   /**
    * The rows that only an object's own code reads lie between these: entries and database pages.
@@ -79,12 +79,6 @@ public final class StateCache {
     return depth == 1 ? first.lastUsedTurn : first.touch();
   }
 
-  /** Waits for all of a stretch's rows at once, whereas a reader would wait for each in turn. */
-  private void touchIfMany(CachedRange stretch, long wantedEntries) {
-    if (wantedEntries >= MANY_ENTRIES) {
-      stretch.touchAll();
-    }
-  }
 
   public void startTurn() {
     turn++;
@@ -123,9 +117,10 @@ public final class StateCache {
       if (stretch == null) {
         return key;
       }
-      touchIfMany(stretch, limit - found.size());
-      int end = stretch.countBelow(to);
-      for (int i = stretch.countBelow(key); i < end && found.size() < limit; i++) {
+      int start = stretch.countBelow(key);
+      int end = (int) Math.min(stretch.countBelow(to), start + Math.min(limit - found.size(), Integer.MAX_VALUE));
+      stretch.touchRows(start, end);
+      for (int i = start; i < end; i++) {
         stretch.addTo(found, i);
       }
       key = stretch.to;
@@ -140,9 +135,10 @@ public final class StateCache {
       if (stretch == null) {
         return key;
       }
-      touchIfMany(stretch, limit - found.size());
-      int start = stretch.countBelow(from);
-      for (int i = stretch.countBelow(key) - 1; i >= start && found.size() < limit; i--) {
+      int end = stretch.countBelow(key);
+      int start = (int) Math.max(stretch.countBelow(from), end - (limit - found.size()));
+      stretch.touchRows(start, end);
+      for (int i = end - 1; i >= start; i--) {
         stretch.addTo(found, i);
       }
       key = stretch.from;

@@ -1,5 +1,6 @@
 package io.tenure.runtime.sql;
 
+import java.util.Arrays;
 import static io.tenure.runtime.sql.PageDiff.PAGE_BYTES;
 
 import com.google.protobuf.ByteString;
@@ -52,6 +53,9 @@ final class Database {
   private final BitSet staged = new BitSet(0);
   private boolean hasErasedOverflow;
 
+ /** Null until the first page has been read or written. */
+ private byte[] header;
+
   Database(TurnState state, InstantSource clock) {
     this.state = state;
     this.clock = clock;
@@ -98,10 +102,27 @@ final class Database {
     if (written != null) {
       return written;
     }
-    return page <= storedPages || hasStaged ? rows.read(page, schema) : new byte[PAGE_BYTES];
+    byte[] stored = page <= storedPages || hasStaged ? rows.read(page, schema) : new byte[PAGE_BYTES];
+    noteHeader(page, stored);
+    return stored;
+  }
+
+  /** The start of the first page, which every save needs. */
+  byte[] header() {
+    if (header == null) {
+      noteHeader(1, read(1));
+    }
+    return header;
+  }
+
+  private void noteHeader(int page, byte[] content) {
+    if (page == 1) {
+      header = Arrays.copyOf(content, UnusedBytes.FILE_HEADER_BYTES);
+    }
   }
 
   void write(int page, byte[] content) {
+ noteHeader(page, content);
     if (unsaved.put(page, content) == null && attempt == null) {
       TurnThread.noteOutput(PAGE_BYTES);
       state.takeRoomAside((long) unsaved.size() * PAGE_BYTES);
@@ -180,7 +201,7 @@ final class Database {
       // An ordinary base would be hidden by a row that was staged for the same page.
       stage();
     }
-    FreePages free = FreePages.inWrittenTrunks(this::read, this::hasWrittenOrStaged);
+    FreePages free = FreePages.inWrittenTrunks(page -> page == 1 ? header() : read(page), this::hasWrittenOrStaged);
     unsaved.keySet().removeIf(free.leaves()::get);
     BitSet freed = newAmong(free);
     for (FreePages.Run run : FreePages.longRunsAmong(freed)) {

@@ -1,5 +1,6 @@
 package io.tenure.runtime.sql;
 
+import java.util.Objects;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -51,17 +52,18 @@ final class PageDiff {
     return ByteString.copyFrom(buffer, 0, out.position());
   }
 
-  void apply(ByteString difference, byte[] page) {
-    difference.copyTo(buffer, 0);
-    for (int at = 0; at < difference.size(); ) {
-      int offset = numberAt(buffer, at);
-      int length = numberAt(buffer, at + Short.BYTES);
+  /** It throws if the difference is cut short, and so takes nothing from beyond its end. */
+  static void apply(byte[] difference, int start, int end, byte[] page) {
+    for (int at = start; at < end; ) {
+      int offset = numberAt(difference, at);
+      int length = numberAt(difference, at + Short.BYTES);
       at += 2 * Short.BYTES;
+      Objects.checkFromIndexSize(at, offset >= MOVE ? Short.BYTES : length, end);
       if (offset >= MOVE) {
-        System.arraycopy(page, numberAt(buffer, at), page, offset - MOVE, length);
+        System.arraycopy(page, numberAt(difference, at), page, offset - MOVE, length);
         at += Short.BYTES;
       } else {
-        System.arraycopy(buffer, at, page, offset, length);
+        System.arraycopy(difference, at, page, offset, length);
         at += length;
       }
     }

@@ -1,5 +1,6 @@
 package io.tenure.runtime.sql;
 
+import io.tenure.runtime.Rows;
 import static io.tenure.runtime.sql.PageDiff.PAGE_BYTES;
 
 import com.google.protobuf.ByteString;
@@ -61,7 +62,7 @@ final class PageRows {
   private record DueFold(
       int page,
       ByteString base,
-      List<Map.Entry<ByteString, ByteString>> rows,
+      Rows rows,
       ByteString nextKey,
       ByteString change,
       boolean onlyErases,
@@ -93,7 +94,7 @@ final class PageRows {
 
   /** Returns whether the page has changed. {@link #finishChanges} must follow. */
   boolean change(int page, byte[] content, List<Span> unused, Schema schema) {
-    List<Map.Entry<ByteString, ByteString>> rows = rowsOf(page);
+    Rows rows = rowsOf(page);
     fillWithZeros(content, unused);
     byte[] old = assemble(rows, schema);
     boolean removesData = removesData(page, old, content);
@@ -114,13 +115,10 @@ final class PageRows {
   }
 
   private static boolean staysShort(
-      List<Map.Entry<ByteString, ByteString>> rows, ByteString change) {
+      Rows rows, ByteString change) {
     int bytes = change.size();
     boolean hasStaged = false;
-    for (var row : rows) {
-      bytes += row.getValue().size();
-      hasStaged |= SqlKeys.isStaged(row.getKey());
-    }
+    for (int row = 0; row < rows.size(); row++) { bytes += rows.valueEnd(row) - rows.valueStart(row); hasStaged |= SqlKeys.isStaged(rows, row); }
     return rows.size() < MOST_ROWS
         && bytes <= MOST_ROW_BYTES
         && change.size() < PAGE_BYTES / 2
@@ -133,9 +131,15 @@ final class PageRows {
 
   private static boolean removesData(int page, byte[] old, byte[] content) {
     int removed = 0;
-    for (int at = UnusedBytes.dataOffset(page, old); at < PAGE_BYTES; at++) {
-      if (old[at] != content[at] && old[at] != 0 && ++removed == LEAST_REMOVED_BYTES) {
-        return true;
+    for (int at = UnusedBytes.dataOffset(page, old); at < PAGE_BYTES; ) {
+      int equal = Arrays.mismatch(old, at, PAGE_BYTES, content, at, PAGE_BYTES);
+      if (equal < 0) {
+        return false;
+      }
+      for (at += equal; at < PAGE_BYTES && old[at] != content[at]; at++) {
+        if (old[at] != 0 && ++removed == LEAST_REMOVED_BYTES) {
+          return true;
+        }
       }
     }
     return false;
@@ -150,7 +154,7 @@ final class PageRows {
 
   /** Where a further change would go, or null if the chain can take none. */
   private ByteString nextKeyOf(
-      int page, List<Map.Entry<ByteString, ByteString>> rows, Schema schema) {
+      int page, Rows rows, Schema schema) {
     for (var row : rows.reversed()) {
       if (!SqlKeys.isStaged(row.getKey())) {
         return SqlKeys.rowAfter(row.getKey());
@@ -170,6 +174,9 @@ final class PageRows {
    */
   BitSet finishChanges(BitSet freed, long keptBytes) {
     var unerased = (BitSet) freed.clone();
+ if (dueFolds.isEmpty() && freed.isEmpty()) {
+ return unerased;
+}
     long mostErasingBytes = state.isStep() ? MOST_BYTES_TO_ERASE_IN_STEP : Long.MAX_VALUE;
     long erasingBytes = 0;
     dueFolds.sort(Comparator.comparingInt(due -> -due.rows().size()));
@@ -205,7 +212,7 @@ final class PageRows {
     long startNanos = System.nanoTime();
     long bytes = 0;
     for (int page : pages.stream().limit(MOST_ERASED_PAGES).toArray()) {
-      List<Map.Entry<ByteString, ByteString>> rows = rowsOf(page);
+      Rows rows = rowsOf(page);
       bytes += bytesToDelete(rows);
       if (bytes > mostBytes || System.nanoTime() - startNanos > MOST_ERASING_NANOS) {
         return;
@@ -222,12 +229,12 @@ final class PageRows {
 
   /** Stores the page afresh if its rows hold any data that it does not use. */
   void sweep(int page, List<Span> unused, Schema schema) {
-    List<Map.Entry<ByteString, ByteString>> rows = rowsOf(page);
+    Rows rows = rowsOf(page);
     byte[] content = assemble(rows, schema).clone();
     fillWithZeros(content, unused);
     boolean holdsData = rows.stream().anyMatch(row -> SqlKeys.isStaged(row.getKey()));
     for (int end = rows.size(); end > 0 && !holdsData; end--) {
-      holdsData = removesData(page, assemble(rows.subList(0, end), schema), content);
+      holdsData = removesData(page, assemble(rows, end, schema), content);
     }
     if (holdsData) {
       delete(page);
@@ -235,8 +242,12 @@ final class PageRows {
     }
   }
 
-  private static long bytesToDelete(List<Map.Entry<ByteString, ByteString>> rows) {
-    return rows.stream().mapToLong(row -> bytesToWrite(row.getKey(), ByteString.EMPTY)).sum();
+  private static long bytesToDelete(Rows rows) {
+    long bytes = 0;
+    for (int row = 0; row < rows.size(); row++) {
+      bytes += rows.keyEnd(row) - rows.keyStart(row) + Limits.WRITE_OVERHEAD_BYTES;
+    }
+    return bytes;
   }
 
   private static long bytesToWrite(ByteString key, ByteString value) {
@@ -253,20 +264,24 @@ final class PageRows {
     return buffers.diff.between(zeros(), content);
   }
 
-  private List<Map.Entry<ByteString, ByteString>> rowsOf(int page) {
+  private Rows rowsOf(int page) {
     recent.add(page);
-    return state.group(
-        SqlKeys.row(page, 0), SqlKeys.row(page + 1, 0), () -> recent.vicinityOf(page));
+    return Rows.of(state.group(SqlKeys.row(page, 0), SqlKeys.row(page + 1, 0), () -> recent.vicinityOf(page)));
   }
 
-  private byte[] assemble(List<Map.Entry<ByteString, ByteString>> rows, Schema schema) {
+  private byte[] assemble(Rows rows, Schema schema) {
+    return assemble(rows, rows.size(), schema);
+  }
+
+  /** The page as the first so many of its rows leave it. */
+  private byte[] assemble(Rows rows, int count, Schema schema) {
     byte[] page = zeros();
-    for (var row : rows) {
-      ByteString value = row.getValue();
-      if (!SqlKeys.isStaged(row.getKey())) {
-        buffers.diff.apply(value, page);
-      } else if (schema.hasAttempt(value.substring(0, Long.BYTES))) {
-        buffers.diff.apply(value.substring(Long.BYTES), zeros());
+    for (int row = 0; row < count; row++) {
+      byte[] array = rows.valueArray(row);
+      if (!SqlKeys.isStaged(rows, row)) {
+        PageDiff.apply(array, rows.valueStart(row), rows.valueEnd(row), page);
+      } else if (schema.hasAttempt(rows.value(row).substring(0, Long.BYTES))) {
+        PageDiff.apply(array, rows.valueStart(row) + Long.BYTES, rows.valueEnd(row), zeros());
       }
     }
     return page;

@@ -21,7 +21,7 @@ import java.util.function.IntFunction;
  */
 final class UnusedBytes {
   private static final int MOST_PAGES_TO_TELL_KINDS = 1 << 25;
-  private static final int FILE_HEADER_BYTES = 100;
+  static final int FILE_HEADER_BYTES = 100;
   private static final int RESERVED_BYTES_OFFSET = 20;
 
   private static final int INTERIOR_OF_INDEX = 2;
@@ -57,7 +57,7 @@ final class UnusedBytes {
     this.pages = pages;
     this.free = free;
     this.canTellKinds = database.pages() < MOST_PAGES_TO_TELL_KINDS;
-    this.usableBytes = PAGE_BYTES - Byte.toUnsignedInt(database.read(1)[RESERVED_BYTES_OFFSET]);
+    this.usableBytes = PAGE_BYTES - Byte.toUnsignedInt(database.header()[RESERVED_BYTES_OFFSET]);
   }
 
   /** The last of a row's overflow pages needs {@link #findOverflowEndsOf} its cell's page first. */
@@ -127,7 +127,7 @@ final class UnusedBytes {
       bytes.position(bytes.getChar(pointer) + (kind == INTERIOR_OF_INDEX ? Integer.BYTES : 0));
       long payload = readVarint(bytes);
       // Otherwise the cell keeps just so much that any last overflow page is full.
-      if (leastLocal + (payload - leastLocal) % (usableBytes - Integer.BYTES) > mostLocal) {
+      if (payload > mostLocal && leastLocal + (payload - leastLocal) % (usableBytes - Integer.BYTES) > mostLocal) {
         if (kind == LEAF_OF_TABLE) {
           var _ = readVarint(bytes);
         }

@@ -1,5 +1,8 @@
 package io.tenure.runtime.values;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigInteger;
@@ -18,6 +21,11 @@ final class Scalars {
           Long.class,
           Float.class,
           Double.class);
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+  private static final long ONES = 0x0101010101010101L;
+  private static final long LOW_BITS = 0x7f * ONES;
 
   private Scalars() {}
 
@@ -95,9 +103,8 @@ final class Scalars {
   }
 
   private static void writeString(String text, ByteSink out) {
-    if (!hasLoneSurrogate(text)) {
-      out.writeByte(Tag.STRING);
-      out.writeBytes(text.getBytes(UTF_8));
+    byte[] encoded = text.getBytes(UTF_8);
+ if (!hasLoneSurrogate(text, encoded)) { out.writeByte(Tag.STRING); out.writeBytes(encoded);
       return;
     }
     out.writeByte(Tag.UTF16_STRING);
@@ -115,13 +122,22 @@ final class Scalars {
     return new String(units);
   }
 
-  private static boolean hasLoneSurrogate(String text) {
-    for (int i = 0; i < text.length(); i++) {
-      if (Character.isSurrogate(text.charAt(i))) {
-        if (!Character.isSupplementaryCodePoint(text.codePointAt(i))) {
-          return true;
-        }
-        i++;
+  /** Java's encoder puts a question mark in its place, and those are counted many bytes at a time. */
+  private static boolean hasLoneSurrogate(String text, byte[] encoded) {
+    int marks = 0;
+    int at = 0;
+    for (; at <= encoded.length - Long.BYTES; at += Long.BYTES) {
+      long word = (long) WORDS.get(encoded, at) ^ ('?' * ONES);
+      // This leaves the high bit of just those bytes that are zero.
+      marks += Long.bitCount(~(((word & LOW_BITS) + LOW_BITS) | word | LOW_BITS));
+    }
+    for (; at < encoded.length; at++) {
+      marks += encoded[at] == '?' ? 1 : 0;
+    }
+    for (int own = -1; marks > 0; marks--) {
+      own = text.indexOf('?', own + 1);
+      if (own < 0) {
+        return true;
       }
     }
     return false;

@@ -228,6 +228,18 @@ class ValueCodecTest {
     assertThat(Description.of(copy(value))).isEqualTo(Description.of(value));
   }
 
+  @Test
+  void loneSurrogateAmongQuestionMarks_comesBackFromAnyPlace() {
+    for (String filler : List.of("a", "?", "¿>?", "😀?")) {
+      for (int before = 0; before < 20; before++) {
+        for (String middle : List.of("", "\ud800", "\udc00")) {
+          var value = new Holder(filler.repeat(before) + middle + filler.repeat(3));
+          assertThat(copy(value)).isEqualTo(value);
+        }
+      }
+    }
+  }
+
   static Stream<Arguments> unstorable() {
     var loop = new Link();
     loop.next = loop;
