@@ -34,7 +34,6 @@ public final class StateCache {
   private static final int LATER_STRETCH_BYTES = 120;
 
   private static final int RECENT_TURNS = 16;
-  
 
   /**
    * The rows that only an object's own code reads lie between these: entries and database pages.
@@ -79,7 +78,6 @@ public final class StateCache {
     return depth == 1 ? first.lastUsedTurn : first.touch();
   }
 
-
   public void startTurn() {
     turn++;
   }
@@ -118,7 +116,11 @@ public final class StateCache {
         return key;
       }
       int start = stretch.countBelow(key);
-      int end = (int) Math.min(stretch.countBelow(to), start + Math.min(limit - found.size(), Integer.MAX_VALUE));
+      int end =
+          (int)
+              Math.min(
+                  stretch.countBelow(to),
+                  start + Math.min(limit - found.size(), Integer.MAX_VALUE));
       stretch.touchRows(start, end);
       for (int i = start; i < end; i++) {
         stretch.addTo(found, i);

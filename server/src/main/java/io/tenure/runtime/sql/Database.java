@@ -1,6 +1,5 @@
 package io.tenure.runtime.sql;
 
-import java.util.Arrays;
 import static io.tenure.runtime.sql.PageDiff.PAGE_BYTES;
 
 import com.google.protobuf.ByteString;
@@ -11,6 +10,7 @@ import io.tenure.runtime.scheduling.TurnThread;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.InstantSource;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -53,8 +53,8 @@ final class Database {
   private final BitSet staged = new BitSet(0);
   private boolean hasErasedOverflow;
 
- /** Null until the first page has been read or written. */
- private byte[] header;
+  /** Null until the first page has been read or written. */
+  private byte[] header;
 
   Database(TurnState state, InstantSource clock) {
     this.state = state;
@@ -102,7 +102,8 @@ final class Database {
     if (written != null) {
       return written;
     }
-    byte[] stored = page <= storedPages || hasStaged ? rows.read(page, schema) : new byte[PAGE_BYTES];
+    byte[] stored =
+        page <= storedPages || hasStaged ? rows.read(page, schema) : new byte[PAGE_BYTES];
     noteHeader(page, stored);
     return stored;
   }
@@ -122,7 +123,7 @@ final class Database {
   }
 
   void write(int page, byte[] content) {
- noteHeader(page, content);
+    noteHeader(page, content);
     if (unsaved.put(page, content) == null && attempt == null) {
       TurnThread.noteOutput(PAGE_BYTES);
       state.takeRoomAside((long) unsaved.size() * PAGE_BYTES);
@@ -201,7 +202,9 @@ final class Database {
       // An ordinary base would be hidden by a row that was staged for the same page.
       stage();
     }
-    FreePages free = FreePages.inWrittenTrunks(page -> page == 1 ? header() : read(page), this::hasWrittenOrStaged);
+    FreePages free =
+        FreePages.inWrittenTrunks(
+            page -> page == 1 ? header() : read(page), this::hasWrittenOrStaged);
     unsaved.keySet().removeIf(free.leaves()::get);
     BitSet freed = newAmong(free);
     for (FreePages.Run run : FreePages.longRunsAmong(freed)) {

@@ -1,9 +1,9 @@
 package io.tenure.runtime.sql;
 
-import java.util.Objects;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * The difference between two versions of a page. This is a stored format. Each number takes two

@@ -1,10 +1,10 @@
 package io.tenure.runtime.sql;
 
-import io.tenure.runtime.Rows;
 import static io.tenure.runtime.sql.PageDiff.PAGE_BYTES;
 
 import com.google.protobuf.ByteString;
 import io.tenure.runtime.Limits;
+import io.tenure.runtime.Rows;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.sql.UnusedBytes.Span;
 import java.time.Duration;
@@ -13,7 +13,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Reads and writes a database's pages as rows.
@@ -114,11 +113,13 @@ final class PageRows {
     return true;
   }
 
-  private static boolean staysShort(
-      Rows rows, ByteString change) {
+  private static boolean staysShort(Rows rows, ByteString change) {
     int bytes = change.size();
     boolean hasStaged = false;
-    for (int row = 0; row < rows.size(); row++) { bytes += rows.valueEnd(row) - rows.valueStart(row); hasStaged |= SqlKeys.isStaged(rows, row); }
+    for (int row = 0; row < rows.size(); row++) {
+      bytes += rows.valueEnd(row) - rows.valueStart(row);
+      hasStaged |= SqlKeys.isStaged(rows, row);
+    }
     return rows.size() < MOST_ROWS
         && bytes <= MOST_ROW_BYTES
         && change.size() < PAGE_BYTES / 2
@@ -153,8 +154,7 @@ final class PageRows {
   }
 
   /** Where a further change would go, or null if the chain can take none. */
-  private ByteString nextKeyOf(
-      int page, Rows rows, Schema schema) {
+  private ByteString nextKeyOf(int page, Rows rows, Schema schema) {
     for (var row : rows.reversed()) {
       if (!SqlKeys.isStaged(row.getKey())) {
         return SqlKeys.rowAfter(row.getKey());
@@ -174,9 +174,9 @@ final class PageRows {
    */
   BitSet finishChanges(BitSet freed, long keptBytes) {
     var unerased = (BitSet) freed.clone();
- if (dueFolds.isEmpty() && freed.isEmpty()) {
- return unerased;
-}
+    if (dueFolds.isEmpty() && freed.isEmpty()) {
+      return unerased;
+    }
     long mostErasingBytes = state.isStep() ? MOST_BYTES_TO_ERASE_IN_STEP : Long.MAX_VALUE;
     long erasingBytes = 0;
     dueFolds.sort(Comparator.comparingInt(due -> -due.rows().size()));
@@ -266,7 +266,8 @@ final class PageRows {
 
   private Rows rowsOf(int page) {
     recent.add(page);
-    return Rows.of(state.group(SqlKeys.row(page, 0), SqlKeys.row(page + 1, 0), () -> recent.vicinityOf(page)));
+    return Rows.of(
+        state.group(SqlKeys.row(page, 0), SqlKeys.row(page + 1, 0), () -> recent.vicinityOf(page)));
   }
 
   private byte[] assemble(Rows rows, Schema schema) {

@@ -1,8 +1,8 @@
 package io.tenure.runtime.sql;
 
-import io.tenure.runtime.Rows;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.runtime.Rows;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -29,7 +29,7 @@ public final class SqlKeys {
   private static final byte PAGE = (byte) 0xc0;
   private static final int STAGED = 0x80;
   private static final int ROW_KEY_BYTES = 2 + Integer.BYTES;
- private static final int STAGED_KEY_BYTES = ROW_KEY_BYTES + Integer.BYTES;
+  private static final int STAGED_KEY_BYTES = ROW_KEY_BYTES + Integer.BYTES;
 
   /** The lowest key above those of all pages. */
   public static final ByteString PAGES_END = ByteString.copyFrom(new byte[] {PAGE + 1});
@@ -69,7 +69,9 @@ public final class SqlKeys {
         .concat(ByteString.copyFrom(ByteBuffer.allocate(Integer.BYTES).putInt(version).flip()));
   }
 
-  static boolean isStaged(ByteString row) { return row.size() == STAGED_KEY_BYTES; }
+  static boolean isStaged(ByteString row) {
+    return row.size() == STAGED_KEY_BYTES;
+  }
 
   static boolean isStaged(Rows rows, int row) {
     return rows.keyEnd(row) - rows.keyStart(row) == STAGED_KEY_BYTES;

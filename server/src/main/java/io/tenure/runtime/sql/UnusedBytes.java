@@ -127,7 +127,8 @@ final class UnusedBytes {
       bytes.position(bytes.getChar(pointer) + (kind == INTERIOR_OF_INDEX ? Integer.BYTES : 0));
       long payload = readVarint(bytes);
       // Otherwise the cell keeps just so much that any last overflow page is full.
-      if (payload > mostLocal && leastLocal + (payload - leastLocal) % (usableBytes - Integer.BYTES) > mostLocal) {
+      if (payload > mostLocal
+          && leastLocal + (payload - leastLocal) % (usableBytes - Integer.BYTES) > mostLocal) {
         if (kind == LEAF_OF_TABLE) {
           var _ = readVarint(bytes);
         }

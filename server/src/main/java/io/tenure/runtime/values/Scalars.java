@@ -1,11 +1,11 @@
 package io.tenure.runtime.values;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.math.BigInteger;
+import java.nio.ByteOrder;
 import java.util.Set;
 
 /** Strings and boxed primitives, of which every other value is built. */
@@ -104,7 +104,9 @@ final class Scalars {
 
   private static void writeString(String text, ByteSink out) {
     byte[] encoded = text.getBytes(UTF_8);
- if (!hasLoneSurrogate(text, encoded)) { out.writeByte(Tag.STRING); out.writeBytes(encoded);
+    if (!hasLoneSurrogate(text, encoded)) {
+      out.writeByte(Tag.STRING);
+      out.writeBytes(encoded);
       return;
     }
     out.writeByte(Tag.UTF16_STRING);
@@ -122,7 +124,9 @@ final class Scalars {
     return new String(units);
   }
 
-  /** Java's encoder puts a question mark in its place, and those are counted many bytes at a time. */
+  /**
+   * Java's encoder puts a question mark in its place, and those are counted many bytes at a time.
+   */
   private static boolean hasLoneSurrogate(String text, byte[] encoded) {
     int marks = 0;
     int at = 0;
