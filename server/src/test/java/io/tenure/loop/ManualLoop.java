@@ -10,6 +10,8 @@ public final class ManualLoop implements Loop {
 
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(comparingLong(Task::dueNanos).thenComparingLong(Task::serial));
+  public CpuLoad cpu = CpuLoad.MODERATE;
+
   private long nowNanos;
   private long serial;
 
@@ -37,6 +39,11 @@ public final class ManualLoop implements Loop {
   @Override
   public long nanoTime() {
     return nowNanos;
+  }
+
+  @Override
+  public CpuLoad cpuLoad() {
+    return cpu;
   }
 
   @Override
