@@ -71,7 +71,9 @@ final class Database implements AutoCloseable {
     } else if (!db.keyMayExist(key, value)) {
       return Glimpse.of(null);
     }
-    return value.getValue() == null ? Glimpse.UNKNOWN : Glimpse.of(value.getValue());
+    // RocksDB also says that it has found an empty value if a file's index is not in the cache.
+    byte[] found = value.getValue();
+    return found == null || found.length == 0 ? Glimpse.UNKNOWN : Glimpse.of(found);
   }
 
   /** Checks every block of every family. */
