@@ -84,7 +84,7 @@ public enum PlantedBug {
       "!unsaved.isEmpty() && unsaved.element().batch() <=",
       "!unsaved.isEmpty() && unsaved.element().batch() <"),
 
-  READ_PASSES_OWN_WRITE("edge/rooms/SocketCalls.java", "call.seat.openCalls > 1", "false"),
+  READ_PASSES_OWN_WRITE("edge/rooms/SocketCalls.java", "seat.openCalls <= 1", "true"),
 
   /** A read passes over the commit in which a callee applies an acknowledged transaction. */
   READ_PASSES_VERDICT(
@@ -128,20 +128,22 @@ public enum PlantedBug {
 
   /** A GET takes the answer of an identical one that was already out. */
   READ_JOINS_EARLIER_CALL(
-      "edge/Lane.java",
-      "gets.add(invocation, admitted);",
+      "edge/routing/ClientCall.java",
+      "private List<PendingCall> sharers",
+      "List<PendingCall> sharers",
+      "edge/routing/SharedReads.java",
+      "if (out.latecomers == null) {",
       """
-      boolean isFirst = !out.containsKey(invocation);
-      out.computeIfAbsent(invocation, _ -> new java.util.ArrayList<>()).add(admitted);
-      if (isFirst) get(invocation, out.get(invocation), () -> out.remove(invocation));""",
-      "edge/Lane.java",
-      "private final Router router;",
-      """
-      private final Router router;
-      private final Map<Invocation, List<Consumer<Result>>> out = new HashMap<>();"""),
+      if (out instanceof ClientCall earlier) {
+        earlier.sharers = new ArrayList<>(earlier.sharers);
+        earlier.sharers.add(read);
+        return null;
+      }
+      if (out.latecomers == null) {"""),
 
   /** A socket's read that waits to share a call is passed by that socket's next call. */
-  CALL_OVERTAKES_READ("edge/routing/SharedReads.java", "follow(read, flights.get(read));", ""),
+  CALL_OVERTAKES_READ(
+      "edge/rooms/SocketCalls.java", "router.socketReads.release(seat.gathersBehind);", ""),
 
   /** A shard grants a claim ahead of the directory's word, and a guess runs under that lease. */
   GUESS_TRUSTS_ANY_LEASE(
