@@ -1,7 +1,6 @@
 package io.tenure.edge;
 
 import com.google.protobuf.ByteString;
-import io.tenure.wire.Events;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,10 +18,10 @@ public final class Event {
     this.json = json;
   }
 
-  public static List<Event> allOf(Events events) {
-    List<Event> all = new ArrayList<>(events.getDataCount());
-    for (int i = 0; i < events.getDataCount(); i++) {
-      all.add(new Event(events.getFirst() + i, events.getData(i)));
+  public static List<Event> allOf(long first, List<ByteString> data) {
+    List<Event> all = new ArrayList<>(data.size());
+    for (int i = 0; i < data.size(); i++) {
+      all.add(new Event(first + i, data.get(i)));
     }
     return all;
   }

@@ -6,7 +6,6 @@ import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.CallFields;
-import io.tenure.wire.Events;
 import io.tenure.wire.FlatMessage;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +44,6 @@ final class DecodedSize {
   private static int payloadBytes(Message message) {
     return switch (message) {
       case CallFields rare -> rare.getCaller().getClaims().size();
-      case Events events when events.getDataCount() > 0 -> events.getData(0).size();
       case BatchResult result ->
           result.getShares().size()
               + result.getVacantShares().size()

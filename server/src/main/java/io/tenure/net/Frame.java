@@ -199,6 +199,7 @@ record Frame(int to, int from, List<Message> messages, int size) {
     return switch (kind) {
       case FrameKinds.CALL_FIELD_NUMBER -> Call.readRecord(body);
       case FrameKinds.REPLY_FIELD_NUMBER -> Reply.readRecord(body);
+      case FrameKinds.EVENTS_FIELD_NUMBER -> Events.readRecord(body);
       default -> {
         FieldCount.check(body, TYPES[kind]);
         yield (Message) PARSERS[kind].parseFrom(CodedInputStream.newInstance(body));

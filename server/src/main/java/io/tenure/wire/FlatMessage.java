@@ -27,6 +27,7 @@ public abstract class FlatMessage extends AbstractMessage {
     return switch (fields) {
       case CallFields call -> Call.of(call);
       case ReplyFields reply -> Reply.of(reply);
+      case EventsFields events -> Events.of(events.toBuilder());
       default -> fields;
     };
   }

@@ -1,6 +1,5 @@
 package io.tenure.edge;
 
-import io.tenure.wire.Echo;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -19,6 +18,7 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallBody;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Echo;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Reply;

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 class EnvelopeTest {
   private static final Call CALL = Call.newBuilder().setId(1).setObject("a/b").build();
   private static final Reply REPLY = Reply.newBuilder().setId(2).build();
-  private static final Events EVENTS = Events.newBuilder().setFirst(3).build();
+  private static final Events EVENTS = Events.of(3, List.of(ByteString.EMPTY), false);
 
   @Test
   void callsRepliesAndEvents_shareFrames_andAllKeepTheirOrder() {
@@ -73,7 +73,9 @@ class EnvelopeTest {
   private static ByteBuf emptyMessages(int kind, int count) {
     ByteBuf body = Unpooled.buffer();
     for (int i = 0; i < count; i++) {
-      body.writeIntLE(0).writeByte(kind);
+      int length =
+          kind == FrameKinds.EVENTS_FIELD_NUMBER ? Events.getDefaultInstance().recordBytes() : 0;
+      body.writeIntLE(length).writeByte(kind).writeZero(length);
     }
     return body;
   }

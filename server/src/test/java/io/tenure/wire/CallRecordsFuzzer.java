@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
-/** Any bytes as a call or a reply. They are refused, or mean the same to every reader. */
+/** Any bytes as a call, a reply or events. They are refused, or mean the same to every reader. */
 public final class CallRecordsFuzzer {
   private CallRecordsFuzzer() {}
 
@@ -20,6 +20,13 @@ public final class CallRecordsFuzzer {
       Reply reply = Reply.readRecord(ByteBuffer.wrap(input));
       assertThat(FlatRecords.overLink(reply)).isEqualTo(reply);
       assertThat(reply.getStatus()).isEqualTo(reply.fields().getStatus());
+    } catch (IOException _) {
+      // The same.
+    }
+    try {
+      Events events = Events.readRecord(ByteBuffer.wrap(input));
+      assertThat(FlatRecords.overLink(events)).isEqualTo(events);
+      assertThat(events.getDataList()).isEqualTo(events.fields().getDataList());
     } catch (IOException _) {
       // The same.
     }

@@ -18,9 +18,12 @@ class FlatMessageTest {
           .build();
 
   @Test
-  void eachFieldOfACallOrAReply_crossesALinkAndChangesNoOther() {
+  void eachFieldOfAFlatMessage_crossesALinkAndChangesNoOther() {
     for (Message empty :
-        List.of(CallFields.getDefaultInstance(), ReplyFields.getDefaultInstance())) {
+        List.of(
+            CallFields.getDefaultInstance(),
+            ReplyFields.getDefaultInstance(),
+            EventsFields.getDefaultInstance())) {
       for (FieldDescriptor field : empty.getDescriptorForType().getFields()) {
         Message.Builder fields = empty.toBuilder();
         Object value = someValue(fields, field);
@@ -39,6 +42,16 @@ class FlatMessageTest {
     for (int length = 0; length < record.length; length++) {
       ByteBuffer cut = ByteBuffer.wrap(record, 0, length);
       assertThatIOException().isThrownBy(() -> Call.readRecord(cut));
+    }
+  }
+
+  @Test
+  void eventsThatAreCutShort_areRefused() {
+    byte[] record =
+        FlatRecords.bytesOf(Events.of(1, List.of(CALL.getArguments(), ByteString.EMPTY), false));
+    for (int length = 0; length < record.length; length++) {
+      ByteBuffer cut = ByteBuffer.wrap(record, 0, length);
+      assertThatIOException().isThrownBy(() -> Events.readRecord(cut));
     }
   }
 

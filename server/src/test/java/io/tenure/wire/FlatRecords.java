@@ -28,6 +28,7 @@ public final class FlatRecords {
       return switch (message) {
         case Call call -> Call.readRecord(ByteBuffer.wrap(bytesOf(call)));
         case Reply reply -> Reply.readRecord(ByteBuffer.wrap(bytesOf(reply)));
+        case Events events -> Events.readRecord(ByteBuffer.wrap(bytesOf(events)));
         default -> message;
       };
     } catch (IOException e) {

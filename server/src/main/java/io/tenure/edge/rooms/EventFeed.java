@@ -209,7 +209,7 @@ final class EventFeed {
       deliverAtOnce(events);
       return;
     }
-    for (Event event : Event.allOf(events)) {
+    for (Event event : Event.allOf(events.getFirst(), events.getDataList())) {
       if (event.number > passedUpTo) {
         advanceTo(event.number);
         unsent.add(event);

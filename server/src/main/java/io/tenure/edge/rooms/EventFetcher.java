@@ -4,9 +4,9 @@ import io.tenure.cluster.GroupClient;
 import io.tenure.edge.Event;
 import io.tenure.flow.Limiter;
 import io.tenure.flow.ReadQueue;
-import io.tenure.wire.Events;
 import io.tenure.wire.Question;
 import io.tenure.wire.ReadEvents;
+import io.tenure.wire.StoredEvents;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -91,13 +91,17 @@ final class EventFetcher {
           return isBusy;
         },
         answer -> {
-          Events events = answer.getEvents();
+          StoredEvents events = answer.getEvents();
           if (events.getIsCutShort()) {
             submit(first, PAGE_BYTES);
             permit.release();
           } else {
             held = permit;
-            onPage.accept(new Page(first, events.getFirst(), Event.allOf(events)));
+            onPage.accept(
+                new Page(
+                    first,
+                    events.getFirst(),
+                    Event.allOf(events.getFirst(), events.getDataList())));
           }
         });
   }

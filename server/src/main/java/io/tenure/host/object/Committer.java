@@ -31,13 +31,10 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
    */
   Response commit(Request request, Turn turn, KeyDraft record, Reply.Builder reply) {
     turn.numberSilentDeletion();
-    Events.Builder events = null;
+    Events events = null;
     if ((!turn.events().isEmpty() || turn.deletesObject()) && !activation.subscribers().isEmpty()) {
-      events =
-          Events.newBuilder()
-              .setFollowsDeletion(turn.deletesObject())
-              .setFirst(turn.lastEvent() - turn.events().size() + 1)
-              .addAllData(turn.events());
+      long first = turn.lastEvent() - turn.events().size() + 1;
+      events = Events.of(first, turn.events(), turn.deletesObject());
     }
     int commitBytes = save(request, turn, record);
     reply.setTenancy(tenancy.id()).setEpoch(live.epoch);

@@ -8,6 +8,7 @@ import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.turn.ClosedSockets;
 import io.tenure.runtime.SocketOutput;
 import io.tenure.wire.Events;
+import io.tenure.wire.EventsFields;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
@@ -25,7 +26,7 @@ public record Response(
     Request request,
     Reply.Builder reply,
     Tenancy tenancy,
-    Events.Builder events,
+    Events events,
     List<SocketOutput> direct,
     ClosedSockets closed,
     List<Subscriptions.Id> subscribers,
@@ -49,7 +50,7 @@ public record Response(
     Outbox outbox = tenancy.shared.context().outbox();
     for (int i = 0; events != null && i < subscribers.size(); i++) {
       Subscriptions.Id subscriber = subscribers.get(i);
-      outbox.send(subscriber.edge(), events.setSubscription(subscriber.number()).build());
+      outbox.send(subscriber.edge(), events.forSubscription(subscriber.number()));
     }
     if (!direct.isEmpty() || closed != null) {
       sendToSockets(outbox);
@@ -81,10 +82,10 @@ public record Response(
       for (Subscriptions.Id lane : subscribers) {
         outbox.send(
             lane.edge(),
-            Events.newBuilder()
-                .setSubscription(lane.number())
-                .setCloses(closed.forLane(lane.edge()))
-                .build());
+            Events.of(
+                EventsFields.newBuilder()
+                    .setSubscription(lane.number())
+                    .setCloses(closed.forLane(lane.edge()))));
       }
     }
   }

@@ -4,6 +4,7 @@ import io.tenure.host.reply.SocketPayloads;
 import io.tenure.runtime.SocketOutput;
 import io.tenure.wire.DirectMessage;
 import io.tenure.wire.Events;
+import io.tenure.wire.EventsFields;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.SocketIds;
 import java.util.List;
@@ -19,7 +20,7 @@ public final class DirectMessages {
       Outbox outbox) {
     for (Subscriptions.Id lane : lanes) {
       String prefix = SocketIds.prefixOf(lane.edge());
-      Events.Builder batch = Events.newBuilder().setSubscription(lane.number());
+      EventsFields.Builder batch = EventsFields.newBuilder().setSubscription(lane.number());
       for (SocketOutput output : outputs) {
         List<String> here = output.sockets().stream().filter(id -> id.startsWith(prefix)).toList();
         if (!here.isEmpty()) {
@@ -34,7 +35,7 @@ public final class DirectMessages {
         batch.setMessageNumber(subscriptions.nextMessageNumber(lane));
       }
       if (batch.getDirectCount() > 0) {
-        outbox.send(lane.edge(), batch.build());
+        outbox.send(lane.edge(), Events.of(batch));
       }
     }
   }

@@ -6,13 +6,13 @@ import io.tenure.kv.Row;
 import io.tenure.kv.Table;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
-import io.tenure.wire.Events;
 import io.tenure.wire.KeyRange;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Load;
 import io.tenure.wire.Page;
 import io.tenure.wire.ReadEvents;
 import io.tenure.wire.StateKeys;
+import io.tenure.wire.StoredEvents;
 import java.util.function.Predicate;
 
 /** The state and events of a shard's objects. Whether a write is allowed is not decided here. */
@@ -136,13 +136,13 @@ final class Contents {
    * A page of the events in (after, upTo]. It starts later if the first ones are no longer kept.
    * Any thread may call this.
    */
-  Events events(String object, ReadEvents read, Lease lease) {
+  StoredEvents events(String object, ReadEvents read, Lease lease) {
     long after = read.getAfter();
     long upTo = read.getUpTo();
     int mostBytes = read.getMostBytes() > 0 ? read.getMostBytes() : PAGE_BYTES;
     long lastDropped = Math.max(lease.getLastEvent() - eventsKept, lease.getLastDeletedEvent());
     long first = Math.max(after, lastDropped) + 1;
-    Events.Builder page = Events.newBuilder().setFirst(first);
+    StoredEvents.Builder page = StoredEvents.newBuilder().setFirst(first);
     long[] bytes = {0};
     if (first <= upTo) {
       // The range has never had more rows than an object keeps events, so it needs no slices.

@@ -5,7 +5,6 @@ import io.tenure.kv.Table;
 import io.tenure.loop.Loop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
-import io.tenure.wire.Events;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Lease;
@@ -17,6 +16,7 @@ import io.tenure.wire.Question;
 import io.tenure.wire.ReadEvents;
 import io.tenure.wire.Roster;
 import io.tenure.wire.StateKeys;
+import io.tenure.wire.StoredEvents;
 import io.tenure.wire.TenancyRecord;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -158,7 +158,7 @@ record Queries(
         onLoop(page -> reply.accept(moves.departures.addTo(page, request))));
   }
 
-  private boolean events(Address asker, Question question, Consumer<Events> reply) {
+  private boolean events(Address asker, Question question, Consumer<StoredEvents> reply) {
     String object = question.getObject();
     ReadEvents read = question.getReadEvents();
     Lease lease = ledger.lease(object);
@@ -174,12 +174,12 @@ record Queries(
    * Rows under a forwarding record are those of a second copy, or of an arrival that has begun
    * since. The same goes if the object has left during the read. The edge then asks again.
    */
-  private Events readEvents(String object, ReadEvents read, Lease lease) {
-    Events page = ledger.contents.events(object, read, lease);
+  private StoredEvents readEvents(String object, ReadEvents read, Lease lease) {
+    StoredEvents page = ledger.contents.events(object, read, lease);
     Lease now = ledger.leases.readPastTheCache(object);
     boolean hasStayed =
         lease.getMovedTo() == 0 && now.getMovedTo() == 0 && now.getMoves() == lease.getMoves();
-    return hasStayed ? page : Events.newBuilder().setFirst(read.getAfter() + 1).build();
+    return hasStayed ? page : StoredEvents.newBuilder().setFirst(read.getAfter() + 1).build();
   }
 
   private <T> Consumer<T> onLoop(Consumer<T> then) {

@@ -7,12 +7,12 @@ import io.tenure.kv.MemoryTable;
 import io.tenure.legacy.OldCommits;
 import io.tenure.legacy.ProtoCommit;
 import io.tenure.wire.Entry;
-import io.tenure.wire.Events;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Load;
 import io.tenure.wire.Page;
 import io.tenure.wire.ReadEvents;
 import io.tenure.wire.StateKeys;
+import io.tenure.wire.StoredEvents;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
@@ -104,7 +104,7 @@ class ContentsTest {
       write(ProtoCommit.newBuilder().addEvents(ByteString.copyFromUtf8("event " + number)));
     }
 
-    Events page =
+    StoredEvents page =
         contents.events(OBJECT, ReadEvents.newBuilder().setUpTo(4).build(), leaseAfterEvents(4));
 
     assertThat(page.getFirst()).isEqualTo(3);
@@ -118,8 +118,10 @@ class ContentsTest {
     write(ProtoCommit.newBuilder().addEvents(ByteString.copyFrom(new byte[1000])));
     ReadEvents.Builder read = ReadEvents.newBuilder().setUpTo(1);
 
-    Events tooSmall = contents.events(OBJECT, read.setMostBytes(999).build(), leaseAfterEvents(1));
-    Events enough = contents.events(OBJECT, read.setMostBytes(1000).build(), leaseAfterEvents(1));
+    StoredEvents tooSmall =
+        contents.events(OBJECT, read.setMostBytes(999).build(), leaseAfterEvents(1));
+    StoredEvents enough =
+        contents.events(OBJECT, read.setMostBytes(1000).build(), leaseAfterEvents(1));
 
     assertThat(tooSmall).matches(page -> page.getIsCutShort() && page.getDataCount() == 0);
     assertThat(enough).matches(page -> !page.getIsCutShort() && page.getDataCount() == 1);

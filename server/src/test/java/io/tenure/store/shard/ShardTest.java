@@ -24,7 +24,6 @@ import io.tenure.wire.Batches;
 import io.tenure.wire.Claim;
 import io.tenure.wire.Command;
 import io.tenure.wire.Entry;
-import io.tenure.wire.Events;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Leader;
@@ -34,6 +33,7 @@ import io.tenure.wire.Question;
 import io.tenure.wire.ReadEvents;
 import io.tenure.wire.Roster;
 import io.tenure.wire.ShardEntry;
+import io.tenure.wire.StoredEvents;
 import io.tenure.wire.WhoLeads;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -368,7 +368,7 @@ class ShardTest {
     send(owner, 2, commit(write(1, 1, "").addAllEvents(events)));
 
     var read = ReadEvents.newBuilder().setAfter(3).setUpTo(12);
-    Events page = ask(Question.newBuilder().setReadEvents(read)).getEvents();
+    StoredEvents page = ask(Question.newBuilder().setReadEvents(read)).getEvents();
 
     assertThat(page.getFirst()).isEqualTo(11);
     assertThat(page.getDataCount()).isEqualTo(2);
@@ -385,7 +385,7 @@ class ShardTest {
     send(owner, 3, commit(write(1, 2, "")));
 
     var read = ReadEvents.newBuilder().setUpTo(5);
-    Events page = ask(Question.newBuilder().setReadEvents(read)).getEvents();
+    StoredEvents page = ask(Question.newBuilder().setReadEvents(read)).getEvents();
 
     assertThat(page.getFirst()).isOne();
     assertThat(page.getDataCount()).isEqualTo(2);
