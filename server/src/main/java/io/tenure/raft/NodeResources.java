@@ -4,6 +4,7 @@ import io.tenure.flow.ByteBudget;
 import io.tenure.kv.Rocks;
 import io.tenure.loop.Loop;
 import io.tenure.loop.LoopPool;
+import io.tenure.raft.log.NodeLog;
 import io.tenure.raft.snapshot.CheckpointSender;
 import io.tenure.wire.Address;
 import io.tenure.wire.Outbox;
@@ -29,6 +30,7 @@ public record NodeResources(
     Loop raftLoop,
     LoopPool machineLoops,
     ExecutorService background,
+    NodeLog log,
     CheckpointSender checkpointSender,
     MapConfirmer mapConfirmer,
     Migration migration,
