@@ -4,7 +4,7 @@
 
 [The new data path](new-data-path.md) gives 22 µs to HTTP, routing, the host's bookkeeping, event loops and sleeping, which take 66 today. This file says what a call pays for in those stages, what has been removed so far, and how to build the rest.
 
-**The flat Call and Reply are not built, and no stage has met its budget.** The changes below save about 3 µs of 330 as measured, and 0.4 kB of garbage. Three later ones remove up to 2 µs more, and were not timed.
+**At this point the flat Call and Reply were not built, and no stage had met its budget.** [They are now](flat-calls.md). The changes below save about 3 µs of 330 as measured, and 0.4 kB of garbage. Three later ones remove up to 2 µs more, and were not timed.
 
 ## Method
 

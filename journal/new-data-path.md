@@ -34,13 +34,15 @@ These are µs for a request at a quarter of `peak` on five cores, without merges
 What there is one of for each request is a *record*: bytes at fixed offsets, written once and read in place. What there is one of for each pass stays protobuf, as an *envelope* with a field of records.
 So `Outbox`, `Receiver`, the links' checks of who may send what, and the simulation keep their shape, and encoding an envelope is one copy.
 
+Calls, replies and events are bytes only on a link. Within a process they are [small objects](flat-calls.md), and their envelope is a list.
+
 Numbers are little-endian. A record begins with its length, so whoever passes it on need not understand it. Whatever is rare is one protobuf message at the end, which is mostly absent and is parsed only by code that needs it.
 
 | Record | Fixed part | Then |
 |---|---|---|
-| Call | length, kind (method, subscription, raw text, raw bytes), flags, attempt id, shard, time left, time sent, hash of the name, socket, subscription and number in it | object, method, key, arguments; rare: caller, origin, trace, other forms of the key |
-| Reply | length, attempt id, status, pressures, tenancy, epoch | value; rare: redirects, subscriptions, transactions |
-| Event | length, subscription, number | data; rare: direct messages, closes, deletions |
+| Call | attempt id, time sent, time given up, socket, shard, time left, clock, flags, subscription and number in it | object, method, key, arguments; rare: caller, origin, trace, other forms of the key |
+| Reply | attempt id, tenancy, epoch, status, pressures, home, flags | value; rare: redirects, subscriptions, transactions |
+| Events | subscription, first number, flags, count | data; rare: direct messages, closes |
 | Operation | length, kind (commit, claim, release, shares), object | a commit, or protobuf for the other kinds |
 | Commit | epoch, sequence | *parts*, each with a kind and a length: write, delete, event, key (a UUID as 16 bytes or text, fingerprint, status, result), and rare (clears, deletion, strikes, the rest of a key's record) |
 | Batch | an envelope: tenancy, number, flags | operations |
@@ -49,7 +51,7 @@ Numbers are little-endian. A record begins with its length, so whoever passes it
 
 - **One form.** Java, TypeScript, SQL, transactions, moves and the archive all use this commit. An old log's entry is turned into a new one as it is read, in `legacy`, and then meets the same rules.
 - **Checked once.** Bytes from another node are checked where they come in, in one walk that allocates nothing. After that, accessors trust them. No hash that a peer sends decides where data is stored.
-- **A gateway** reads a call's length, hash, object and shard, and rewrites its id and times. It never reads the arguments or the rare part.
+- **A gateway** reads a call's length, object and shard, and rewrites its id and times. It never reads the arguments or the rare part.
 - **Logical time** is a part of a commit, and a field of the origin of a call between objects, of its reply, of a verdict and of a move. It is 48 bits of milliseconds and 16 of a count. A host gives each commit a time above the object's last and above all that its turn has heard. No verdict depends on it. It is added with the archive, which is its only reader.
 
 ## Rows
@@ -63,7 +65,7 @@ Results of keys are filed by time, and so need a filter to be erased by object. 
 |---|---|---|
 | A loop's scratch: socket reads, a turn's commit and result | that loop | Reused. Nothing refers to it once the stage ends, and tests poison it then |
 | A sealed envelope, batch or entry | nobody | A new array of the exact size, never written again. Any thread may read it, and the collector frees it |
-| A call that has to wait | its queue | It copies its own record, so that it does not hold on to the whole envelope, and is counted by that size |
+| A call | nobody | Its names and arguments are copied out of the socket's or the link's buffer once, and never written again. It is counted by that size |
 
 The prototype reuses every buffer. One copy for each pass costs an estimated 0.6 kB of garbage for a request, and in return no buffer that crosses a thread can show one caller's bytes to another.
 

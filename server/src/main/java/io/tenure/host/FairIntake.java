@@ -1,5 +1,6 @@
 package io.tenure.host;
 
+import io.tenure.flow.FairQueue;
 import io.tenure.flow.MethodBuckets;
 import io.tenure.flow.OverloadDetector;
 import io.tenure.host.object.Request;
@@ -8,10 +9,6 @@ import io.tenure.loop.Loop;
 import io.tenure.wire.Call;
 import io.tenure.wire.Status;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
-import java.util.Queue;
-import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /**
@@ -36,14 +33,13 @@ final class FairIntake {
   /** Messages between objects should stay in their order, whatever their methods. */
   private static final Key FROM_OBJECTS = new Key(false, -1);
 
-  private record Waiting(Request request, long sinceNanos) {}
+  private record Waiting(Key line, Request request, long sinceNanos) {}
 
   private final Loop loop;
   private final OverloadDetector overload;
   private final Consumer<Request> start;
 
-  /** None is empty. The first is served next. */
-  private final SequencedMap<Key, Queue<Waiting>> lines = new LinkedHashMap<>();
+  private final FairQueue<Key, Waiting> lines = new FairQueue<>();
 
   private boolean isPassDue;
 
@@ -65,16 +61,17 @@ final class FairIntake {
             : new Key(
                 LoadShares.isLimited(request),
                 MethodBuckets.of(call.getObject(), call.getMethod()));
-    lines.computeIfAbsent(key, _ -> new ArrayDeque<>()).add(new Waiting(request, loop.nanoTime()));
+    lines.add(key, new Waiting(key, request, loop.nanoTime()));
     askForPass();
   }
 
   /** The longest wait among the calls that edges limit, or among the rest. */
   long delayNanos(boolean ofLimited) {
     long nowNanos = loop.nanoTime();
-    return lines.entrySet().stream()
+    return lines
+        .fronts()
         .filter(line -> line.getKey().isLimited() == ofLimited)
-        .mapToLong(line -> nowNanos - line.getValue().element().sinceNanos())
+        .mapToLong(line -> nowNanos - line.getValue().sinceNanos())
         .max()
         .orElse(0);
   }
@@ -91,25 +88,26 @@ final class FairIntake {
     isPassDue = false;
     int calls = Math.clamp(passNanos / NANOS_PER_CALL, CALLS_PER_PASS, 4 * CALLS_PER_PASS);
     for (int i = 0; i < calls && !lines.isEmpty(); i++) {
-      var first = lines.pollFirstEntry();
-      startOneOf(first.getValue());
-      if (!first.getValue().isEmpty()) {
-        lines.putLast(first.getKey(), first.getValue());
-      }
+      startOne();
     }
     askForPass();
   }
 
-  private void startOneOf(Queue<Waiting> line) {
+  /** Refusing a call takes no turn from its line. */
+  private void startOne() {
     long nowNanos = loop.nanoTime();
-    for (Waiting next = line.poll(); next != null; next = line.poll()) {
+    Key line = lines.peek().line();
+    while (lines.lengthOf(line) > 0) {
+      Waiting next = lines.peek();
       Request request = next.request();
       if (overload.isOverloaded() && nowNanos - next.sinceNanos() > LONGEST_WAIT_NANOS) {
+        lines.remove(line, next);
         request.reply(Replies.error(Status.OVERLOADED, HostAdmission.TOO_MANY_CALLS));
       } else if (request.isExpired(nowNanos)) {
+        lines.remove(line, next);
         request.reply(Replies.expired());
       } else {
-        start.accept(request);
+        start.accept(lines.take().request());
         return;
       }
     }

@@ -3,9 +3,10 @@ package io.tenure.edge.metering;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.util.concurrent.EventExecutor;
-import java.util.LinkedHashSet;
+import io.tenure.flow.FairQueue;
+import io.tenure.flow.SlicedWork;
 import java.util.List;
-import java.util.SequencedSet;
+import java.util.function.Consumer;
 
 /**
  * The connections of one loop that have a backlog to decode. They take turns, round robin, and the
@@ -29,60 +30,34 @@ public final class BacklogQueue {
 
   private static final List<Line> LINES = List.of(Line.values());
 
-  private final List<SequencedSet<ReadThrottle>> lines =
-      LINES.stream().<SequencedSet<ReadThrottle>>map(_ -> new LinkedHashSet<>()).toList();
-  private int lastLine;
-  private int size;
-  private boolean isScheduled;
+  private final FairQueue<Line, ReadThrottle> waiting = new FairQueue<>();
+
+  /** Null until the first connection has named the loop. */
+  private SlicedWork slices;
 
   /** One that is already waiting keeps its place. */
   public void add(ReadThrottle connection, EventExecutor loop) {
-    if (lines.stream().noneMatch(line -> line.contains(connection))) {
-      lines.get(LINES.indexOf(connection.line())).add(connection);
-      size++;
+    if (LINES.stream().noneMatch(line -> waiting.contains(line, connection))) {
+      waiting.add(connection.line(), connection);
     }
-    if (!isScheduled) {
-      schedule(loop);
+    if (slices == null) {
+      slices = slicesOn(loop, waiting, ReadThrottle::takeTurn);
     }
+    slices.schedule();
   }
 
   void remove(ReadThrottle connection) {
-    for (SequencedSet<ReadThrottle> line : lines) {
-      size -= line.remove(connection) ? 1 : 0;
+    for (Line line : LINES) {
+      waiting.remove(line, connection);
     }
   }
 
-  private boolean isEmpty() {
-    return size == 0;
-  }
-
-  private ReadThrottle takeNext() {
-    do {
-      lastLine = (lastLine + 1) % lines.size();
-    } while (lines.get(lastLine).isEmpty());
-    size--;
-    return lines.get(lastLine).removeFirst();
-  }
-
-  /** Netty runs all plain tasks before it polls again, but polls before a scheduled one. */
-  private void schedule(EventExecutor loop) {
-    isScheduled = true;
-    long scheduledNanos = loop.ticker().nanoTime();
-    loop.schedule(() -> serve(loop, scheduledNanos), 0, NANOSECONDS);
-  }
-
-  private void serve(EventExecutor loop, long scheduledNanos) {
-    long nowNanos = loop.ticker().nanoTime();
-    long untilNanos = nowNanos + Slices.nanosAfter(nowNanos - scheduledNanos);
-    try {
-      while (!isEmpty() && untilNanos - loop.ticker().nanoTime() > 0) {
-        takeNext().takeTurn();
-      }
-    } finally {
-      isScheduled = false;
-      if (!isEmpty()) {
-        schedule(loop);
-      }
-    }
+  static <T> SlicedWork slicesOn(EventExecutor loop, FairQueue<?, T> queue, Consumer<T> turn) {
+    return new SlicedWork(
+        () -> loop.ticker().nanoTime(),
+        task -> loop.schedule(task, 0, NANOSECONDS),
+        queue::isEmpty,
+        () -> turn.accept(queue.take()),
+        Integer.MAX_VALUE);
   }
 }

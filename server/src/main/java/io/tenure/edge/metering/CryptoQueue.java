@@ -1,17 +1,17 @@
 package io.tenure.edge.metering;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.EventExecutor;
+import io.tenure.flow.FairQueue;
+import io.tenure.flow.SlicedWork;
 import java.net.InetSocketAddress;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.SequencedMap;
+import java.util.Map;
 import java.util.SequencedSet;
 
 /**
@@ -28,16 +28,19 @@ public final class CryptoQueue {
 
   private static final AttributeKey<Boolean> SHOWED_BAD_TOKEN = AttributeKey.valueOf("bad token");
 
-  private final EventExecutor loop;
+  /** An address within a turn. */
+  private record Sender(Object turn, Object address) {}
 
-  /** The jobs by their turn, and then by their address. No inner map or set is empty. */
-  private final SequencedMap<Object, SequencedMap<Object, SequencedSet<Job>>> waiting =
-      new LinkedHashMap<>();
+  /** Those who have jobs, in a line for each turn. */
+  private final FairQueue<Object, Sender> senders = new FairQueue<>();
 
-  private boolean isScheduled;
+  /** No set is empty. */
+  private final Map<Sender, SequencedSet<Job>> jobs = new HashMap<>();
+
+  private final SlicedWork slices;
 
   public CryptoQueue(EventExecutor loop) {
-    this.loop = loop;
+    slices = BacklogQueue.slicesOn(loop, senders, this::takeTurn);
   }
 
   public static void noteBadToken(Channel channel) {
@@ -50,74 +53,48 @@ public final class CryptoQueue {
 
   /** Whether the caller may do one such piece of work now. If not, it is to {@link #add} it. */
   public boolean tryNow() {
-    boolean isFree = !isScheduled;
-    scheduleSlice();
+    boolean isFree = !slices.isScheduled();
+    slices.schedule();
     return isFree;
   }
 
   /** Whether the channel's address has used up its share of the queue. Each may have one job. */
   public boolean isFullFor(Channel channel) {
-    var sharers = waiting.get(turnOf(channel));
-    SequencedSet<Job> jobs = sharers == null ? null : sharers.get(addressOf(channel));
-    return jobs != null && jobs.size() >= SHARED_JOBS / waiting.size() / sharers.size();
+    Sender sender = senderOf(channel);
+    SequencedSet<Job> own = jobs.get(sender);
+    return own != null
+        && own.size() >= SHARED_JOBS / senders.lineCount() / senders.lengthOf(sender.turn());
   }
 
-  private static Object turnOf(Channel channel) {
-    return connectionOf(channel).hasAttr(SHOWED_BAD_TOKEN) ? SHOWED_BAD_TOKEN : addressOf(channel);
+  private static Sender senderOf(Channel channel) {
+    Object address = addressOf(channel);
+    return new Sender(
+        connectionOf(channel).hasAttr(SHOWED_BAD_TOKEN) ? SHOWED_BAD_TOKEN : address, address);
   }
 
   /** Runs the work in its turn, unless the channel has closed by then. */
   public void add(Channel channel, Runnable work) {
     var job = new Job(channel, work);
-    waiting
-        .computeIfAbsent(job.turn, _ -> new LinkedHashMap<>())
-        .computeIfAbsent(job.address, _ -> new LinkedHashSet<>())
-        .add(job);
+    jobs.computeIfAbsent(job.sender, _ -> new LinkedHashSet<>()).add(job);
+    senders.add(job.sender.turn(), job.sender);
     channel.closeFuture().addListener(job);
-    scheduleSlice();
+    slices.schedule();
   }
 
-  /** Netty runs all plain tasks before it polls again, but polls before a scheduled one. */
-  private void scheduleSlice() {
-    if (!isScheduled) {
-      isScheduled = true;
-      long scheduledNanos = loop.ticker().nanoTime();
-      loop.schedule(() -> runSlice(scheduledNanos), 0, NANOSECONDS);
-    }
-  }
-
-  private void runSlice(long scheduledNanos) {
-    long nowNanos = loop.ticker().nanoTime();
-    long untilNanos = nowNanos + Slices.nanosAfter(nowNanos - scheduledNanos);
-    try {
-      while (!waiting.isEmpty() && untilNanos - loop.ticker().nanoTime() > 0) {
-        rotate(rotate(waiting)).getFirst().run();
-      }
-    } finally {
-      isScheduled = false;
-      if (!waiting.isEmpty()) {
-        scheduleSlice();
-      }
-    }
-  }
-
-  /** Moves the first entry to the end, and returns its value. */
-  private static <V> V rotate(SequencedMap<Object, V> map) {
-    var first = map.firstEntry();
-    map.putLast(first.getKey(), first.getValue());
-    return first.getValue();
+  /** The sender goes to the end of its line, and leaves that with its last job. */
+  private void takeTurn(Sender sender) {
+    senders.add(sender.turn(), sender);
+    jobs.get(sender).getFirst().run();
   }
 
   private final class Job implements ChannelFutureListener {
     private final Channel channel;
-    private final Object turn;
-    private final Object address;
+    private final Sender sender;
     private final Runnable work;
 
     Job(Channel channel, Runnable work) {
       this.channel = channel;
-      this.turn = turnOf(channel);
-      this.address = addressOf(channel);
+      this.sender = senderOf(channel);
       this.work = work;
     }
 
@@ -134,13 +111,10 @@ public final class CryptoQueue {
     }
 
     private void leaveQueue() {
-      var sharers = waiting.get(turn);
-      SequencedSet<Job> jobs = sharers == null ? null : sharers.get(address);
-      if (jobs != null && jobs.remove(this) && jobs.isEmpty()) {
-        sharers.remove(address);
-        if (sharers.isEmpty()) {
-          waiting.remove(turn);
-        }
+      SequencedSet<Job> own = jobs.get(sender);
+      if (own != null && own.remove(this) && own.isEmpty()) {
+        jobs.remove(sender);
+        senders.remove(sender.turn(), sender);
       }
     }
   }
