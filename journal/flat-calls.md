@@ -58,7 +58,7 @@ As protobuf, events took 0.8 µs in the last profile, with the host's building o
 
 **The records are still protobuf `Message`s.** `FlatMessage` answers reflection through a generated message with the same fields. That costs 150 lines, and spared changing the type of every outbox and receiver. It also lets the simulation's forger mutate every field as before.
 
-**The first table of hints looked at eight places and no further.** At its full capacity it then lost an eighth of its hints, which a test of a failover under 10,000 objects found. The table is now at most half full, and loses none below its capacity. It also began to count uses only once it was full, and so evicted a fifth of the busy names at that moment.
+**The first table of hints looked at eight places and no further.** At its full capacity it then lost an eighth of its hints, which a test of a failover under 10,000 objects found. The table is now at most half full, and loses none below its capacity. At first it counted uses only once it was full, and so evicted a fifth of the busy names at that moment.
 
 **Dropping a call whose client had gone, during a failover,** was built and removed. A client that has closed only its half of the connection looks the same, and is owed its answer. Only a call that has waited for admission is refused for that.
 
