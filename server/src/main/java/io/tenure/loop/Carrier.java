@@ -212,19 +212,22 @@ final class Carrier {
     }
   }
 
-  private boolean mayDelayTasks() {
+  private boolean servesClients() {
     for (int i = firstWithSockets; i < loops.length; i++) {
-      if (!loops[i].poller.mayDelayTasks()) {
-        return false;
+      if (loops[i].poller.servesClients()) {
+        return true;
       }
     }
-    return watcher != null;
+    return false;
   }
 
   private long patienceNanos() {
+    boolean servesClients = servesClients();
     long leastNanos = Long.MAX_VALUE;
     for (int i = firstWithSockets; i < loops.length; i++) {
-      leastNanos = Math.min(leastNanos, loops[i].poller.patienceNanos());
+      if (loops[i].poller.servesClients() == servesClients) {
+        leastNanos = Math.min(leastNanos, loops[i].poller.patienceNanos());
+      }
     }
     return leastNanos;
   }
@@ -242,7 +245,7 @@ final class Carrier {
   }
 
   private void park(long nowNanos, long pollNanos) {
-    long slackNanos = mayDelayTasks() ? pace.taskWaitNanos() : 0;
+    long slackNanos = servesClients() ? pace.taskWaitNanos() : 0;
     undisturbedFromNanos = pollNanos - slackNanos;
     state.set(PARKED);
     // Whoever adds work from here on sees the state; what was added before is seen here.

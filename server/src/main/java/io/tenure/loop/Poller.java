@@ -25,8 +25,11 @@ public interface Poller {
   /** How long these sockets may be left unread, for the sake of reading several at once. */
   long patienceNanos();
 
-  /** Whether other threads' tasks may wait for a poll that is about to happen anyway. */
-  boolean mayDelayTasks();
+  /**
+   * Whether these are clients' sockets. They set the pace of their thread, whose timers and tasks
+   * may then wait for a poll that is about to happen anyway.
+   */
+  boolean servesClients();
 
   /** Whether it can watch, and be watched by, other pollers. If not, it needs its own thread. */
   boolean canShareThread();

@@ -32,10 +32,10 @@ public final class NettyLoop extends CarriedLoop {
    * Says how long the loop, when it is busy, may leave its sockets unread. That is asked on the
    * loop.
    *
-   * @param mayDelayTasks whether its timers and other threads' tasks may wait for a poll that is
-   *     under a millisecond away. Its answers then go out in the same pass in which it reads.
+   * @param servesClients if so, its thread's timers and tasks may wait for a poll that is under a
+   *     millisecond away. Answers then go out in the same pass in which it reads.
    */
-  public void allowPauses(LongSupplier patienceNanos, boolean mayDelayTasks) {
-    execute(() -> sockets.allowPauses(patienceNanos, mayDelayTasks));
+  public void allowPauses(LongSupplier patienceNanos, boolean servesClients) {
+    execute(() -> sockets.allowPauses(patienceNanos, servesClients));
   }
 }

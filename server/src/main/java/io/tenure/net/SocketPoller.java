@@ -32,7 +32,7 @@ final class SocketPoller implements Poller {
   private final Readiness readiness;
 
   private LongSupplier patienceNanos = () -> 0;
-  private boolean mayDelayTasks;
+  private boolean servesClients;
   private long servedNanos;
 
   SocketPoller(CarriedEventLoop events) {
@@ -59,9 +59,9 @@ final class SocketPoller implements Poller {
     }
   }
 
-  void allowPauses(LongSupplier patienceNanos, boolean mayDelayTasks) {
+  void allowPauses(LongSupplier patienceNanos, boolean servesClients) {
     this.patienceNanos = patienceNanos;
-    this.mayDelayTasks = mayDelayTasks;
+    this.servesClients = servesClients;
   }
 
   IoRegistration register(IoHandle handle) throws Exception {
@@ -100,8 +100,8 @@ final class SocketPoller implements Poller {
   }
 
   @Override
-  public boolean mayDelayTasks() {
-    return mayDelayTasks;
+  public boolean servesClients() {
+    return servesClients;
   }
 
   @Override

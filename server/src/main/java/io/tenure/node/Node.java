@@ -103,7 +103,7 @@ final class Node implements NodeControls {
     if (options.noDetours) {
       transport.forbidDetours();
     }
-    NettyLoop.of(links).allowPauses(transport::patienceNanos, /* mayDelayTasks= */ false);
+    NettyLoop.of(links).allowPauses(transport::patienceNanos, /* servesClients= */ false);
     StallRecorder.start(folder.stallLog(), meters);
     TelemetryOptions telemetry = options.telemetry;
     traceExport = telemetry.traceExport(self);

@@ -14,9 +14,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The threads that serve calls and sockets. An edge's lanes and a host's loops share one pool, and
- * so one thread unless they are busy. A small edge has its links there too, so that a call wakes no
- * second thread. Beside other roles the links always have their own, or a flood of requests would
- * hold up Raft and the tenancies.
+ * so one thread unless they are busy. The links are in it too, so that a call wakes no second
+ * thread, unless the node has replicas. Their Raft runs on the links' loop, which then has a thread
+ * of its own, since users' code must never cost a lead.
  */
 final class SocketLoops {
   private static final Logger log = LoggerFactory.getLogger(SocketLoops.class);
@@ -38,13 +38,14 @@ final class SocketLoops {
     // Netty keeps buffers for a thread only if it knows that they will be freed at its end.
     serving =
         HostLoops.newPool(
-            "serve", httpThreads + hostThreads, FastThreadLocalThread::runWithFastThreadLocal);
+            "serve", httpThreads + hostThreads + 1, FastThreadLocalThread::runWithFastThreadLocal);
     // Without an edge the port is for health and metrics, and must not set the pace of anything.
     http =
         options.has(Role.EDGE)
             ? Sockets.newLoops(httpThreads, () -> serving)
             : Sockets.newLoops("http", 1);
-    boolean isSmallEdge = httpThreads == 1 && options.roles.stream().allMatch(Role.EDGE::equals);
-    links = (isSmallEdge ? http : Sockets.newLoops("links", 1)).next();
+    boolean hasReplicas = options.has(Role.STORE) || options.has(Role.COORDINATOR);
+    links =
+        (hasReplicas ? Sockets.newLoops("links", 1) : Sockets.newLoops(1, () -> serving)).next();
   }
 }

@@ -245,6 +245,9 @@ public final class HostLoop extends CarriedLoop implements Turns {
   /** The first task of a thread that has taken the place of one that a turn has kept. */
   private void carryOnWithout(TurnExecution turn, boolean stalled) {
     isRunningTurns = false;
+    if (stalled) {
+      chargeExtra(WEIGHT_OF_SLOW_TURNS * Watchdog.TICK_NANOS);
+    }
     lanes.adopt(turn, stalled);
     costly.resume();
     if (leftInRow > 0) {
