@@ -29,7 +29,9 @@ import java.util.regex.Pattern;
  * since Linux 6.12 one that asks for a long slice is interrupted by any with a shorter one. Their
  * share of the CPU stays as it is, so an overloaded node still collects and flushes in time.
  *
- * <p>Only the optimising compiler gets a smaller share. It has most to do just after a start or a
+ * <p>The merges of tables get only what others leave, since they may be minutes late.
+ *
+ * <p>The optimising compiler gets a smaller share too. It has most to do just after a start or a
  * loss, when calls need every core. It still runs at full speed on a core that is idle, and on a
  * full node its share is enough to finish. See journal/compiling-beside-calls.md.
  *
@@ -38,7 +40,9 @@ import java.util.regex.Pattern;
  */
 final class BackgroundThreads {
   private static final Pattern NAMES =
-      Pattern.compile("\\d+ \\((ZWorker|C[12] Compiler|table-writer|rocksdb:high|heap-pages)");
+      Pattern.compile(
+          "\\d+ \\((ZWorker|C[12] Compiler|table-(writer|merger|reclaimer)|rocksdb:high|heap-pages)");
+  private static final String MERGER = "(table-merger";
   private static final String OPTIMISER = "(C2 Compiler";
 
   /** Such a thread gets a tenth of what another gets on the same core. */
@@ -101,7 +105,10 @@ final class BackgroundThreads {
     try {
       String stat = Files.readString(TASKS.toPath().resolve(id, "stat"), ISO_8859_1);
       if (NAMES.matcher(stat).lookingAt() && field(stat, POLICY_FIELD) == SCHED_OTHER) {
-        int added = stat.contains(OPTIMISER) ? OPTIMISER_NICENESS : 0;
+        int added =
+            stat.contains(MERGER)
+                ? MOST_NICENESS
+                : stat.contains(OPTIMISER) ? OPTIMISER_NICENESS : 0;
         giveWay(Long.parseLong(id), Math.min(field(stat, NICENESS_FIELD) + added, MOST_NICENESS));
       }
     } catch (IOException _) {
