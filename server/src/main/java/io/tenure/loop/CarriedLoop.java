@@ -36,8 +36,7 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
   /** It changes only while none of this loop's tasks runs. */
   volatile Carrier carrier;
 
-  /** What it has taken of its thread since its pool last reviewed that. */
-  long usedNanos;
+  final Occupancy.Load load = new Occupancy.Load();
 
   /** The subclass must call {@link #start} once it is built. */
   protected CarriedLoop(LoopPool pool) {
@@ -47,6 +46,7 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
   /** The poller is null for a loop without sockets. */
   protected final void start(Poller sockets) {
     poller = sockets;
+    load.hasSockets = sockets != null;
     pool.add(this);
   }
 
@@ -112,7 +112,7 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
 
   /** For a task of the loop. Its pool counts this much more against sharing a thread with it. */
   protected final void chargeExtra(long nanos) {
-    usedNanos += nanos;
+    load.usedNanos += nanos;
   }
 
   /**

@@ -68,7 +68,8 @@ final class Carrier {
   private boolean isClockStale;
   private Worker worker;
 
-  final LoopPool.Account account = new LoopPool.Account(clock.get());
+  /** The thread changes it, under the pool's lock. */
+  final Occupancy occupancy = new Occupancy(clock.get());
 
   Carrier(LoopPool pool, String name) {
     this.pool = pool;
@@ -287,11 +288,11 @@ final class Carrier {
       if (!isGuest || loop.poller.takeReadiness()) {
         // To its watcher, a whole poller was one event.
         events += isGuest ? loop.poller.pollNow() - 1 : 0;
-        loop.usedNanos += loop.poller.servedNanos();
+        loop.load.usedNanos += loop.poller.servedNanos();
         if (loop.hasTasks()) {
           long polledNanos = readClock();
           loop.endPass();
-          loop.usedNanos += readClock() - polledNanos;
+          loop.load.usedNanos += readClock() - polledNanos;
         }
       }
     }
@@ -345,7 +346,7 @@ final class Carrier {
     running.setRelease(loop);
     loop.runSome(this, begunNanos + Math.max(TURN_NANOS, TURN_PER_POLL * pollNanos));
     long tookNanos = readClock() - begunNanos;
-    loop.usedNanos += tookNanos;
+    loop.load.usedNanos += tookNanos;
     if (running.getAndSet(null) == null) {
       pool.awaitChange();
       return false;

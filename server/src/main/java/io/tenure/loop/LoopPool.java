@@ -1,5 +1,7 @@
 package io.tenure.loop;
 
+import io.tenure.loop.Occupancy.Load;
+import io.tenure.loop.Occupancy.Moves;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,38 +17,12 @@ import java.util.stream.Stream;
  * Runs loops on as few threads as keep up with them. A thread that serves a request now and then
  * wakes for each, with cold caches, so a moderate load is much cheaper on few.
  *
- * <p>There is one rule. A thread that is well over half busy gives half of its load to another, and
- * two threads that together have long been under half busy become one. It widens quickly and
- * narrows slowly, since only the first mistake makes anybody wait. Each thread judges itself
- * between two passes, so an idle pool does not wake for this. All threads are daemons.
+ * <p>It widens quickly and narrows slowly, since only the first mistake makes anybody wait. Each
+ * thread judges its own {@link Occupancy} between two passes, so an idle pool does not wake for
+ * this. All threads are daemons.
  */
 public final class LoopPool {
-  private static final long REVIEW_NANOS = Duration.ofMillis(100).toNanos();
-  private static final double SPLIT_AT_ONCE_ABOVE = 0.85;
-  private static final double SPLIT_ABOVE = 0.6;
-  private static final int BUSY_REVIEWS = 3;
-  private static final double MERGE_BELOW = 0.5;
-  private static final long CALM_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long BLOCKED_NANOS = Duration.ofMillis(5).toNanos();
-
-  /** How busy one thread has been. The thread writes it, under the pool's lock. */
-  static final class Account {
-    private long reviewedNanos;
-    private long calmSinceNanos;
-    private int busyReviews;
-    private double load;
-
-    Account(long nowNanos) {
-      reviewedNanos = nowNanos;
-      calmSinceNanos = nowNanos;
-    }
-
-    /** A thread that has stopped reviewing is asleep, or else is stuck in a task. */
-    private double loadAt(long nowNanos, Carrier carrier) {
-      boolean isStale = nowNanos - reviewedNanos > 2 * REVIEW_NANOS;
-      return !isStale ? load : carrier.isAwake() ? 1 : 0;
-    }
-  }
 
   private final String name;
   private final int mostThreads;
@@ -99,12 +75,11 @@ public final class LoopPool {
   void add(CarriedLoop loop) {
     locked(
         () -> {
-          Carrier calmest = canShare(loop) ? calmestBeside(null, System.nanoTime()) : null;
-          if (calmest == null) {
-            startCarrier(List.of(loop));
-          } else {
-            join(calmest, List.of(loop));
-          }
+          long nowNanos = System.nanoTime();
+          sharersBeside(null).stream()
+              .filter(_ -> canShare(loop))
+              .min(Comparator.comparingDouble(it -> shareOf(it, nowNanos)))
+              .ifPresentOrElse(calmest -> join(calmest, loop), () -> startCarrier(List.of(loop)));
         });
   }
 
@@ -147,76 +122,54 @@ public final class LoopPool {
 
   /** For the carrier's thread, between two passes. */
   void review(Carrier carrier, long nowNanos) {
-    if (nowNanos - carrier.account.reviewedNanos >= REVIEW_NANOS) {
-      locked(() -> splitOrMerge(carrier, nowNanos));
+    if (carrier.occupancy.isReviewDue(nowNanos)) {
+      locked(() -> moveLoopsOf(carrier, nowNanos));
     }
   }
 
-  private void splitOrMerge(Carrier carrier, long nowNanos) {
-    Account account = carrier.account;
+  private void moveLoopsOf(Carrier carrier, long nowNanos) {
     List<CarriedLoop> loops = carrier.assigned();
-    double passedNanos = (double) (nowNanos - account.reviewedNanos);
-    account.reviewedNanos = nowNanos;
-    account.load = usedNanos(loops) / passedNanos;
-    account.busyReviews = account.load > SPLIT_ABOVE ? account.busyReviews + 1 : 0;
-    Carrier other =
-        loops.stream().allMatch(LoopPool::canShare) ? calmestBeside(carrier, nowNanos) : null;
-    double otherLoad = other == null ? Double.MAX_VALUE : other.account.loadAt(nowNanos, other);
-    List<CarriedLoop> leaving = List.of();
-    if (account.load + otherLoad >= MERGE_BELOW) {
-      account.calmSinceNanos = nowNanos;
-    } else if (nowNanos - account.calmSinceNanos >= CALM_NANOS) {
-      leaving = loops;
+    List<Carrier> others = canShare(carrier) ? sharersBeside(carrier) : List.of();
+    double[] shares = others.stream().mapToDouble(it -> shareOf(it, nowNanos)).toArray();
+    boolean mayWiden = carriers.size() < mostThreads;
+    Moves moves = carrier.occupancy.review(loadsOf(loops), shares, mayWiden, nowNanos);
+    List<CarriedLoop> parting = new ArrayList<>();
+    for (CarriedLoop loop : loops) {
+      Integer other = moves.toOthers().get(loop.load);
+      if (other != null) {
+        takeFrom(carrier, List.of(loop));
+        join(others.get(other), loop);
+      } else if (moves.toNewThread().contains(loop.load)) {
+        parting.add(loop);
+      }
     }
-    if (account.load > SPLIT_AT_ONCE_ABOVE || account.busyReviews >= BUSY_REVIEWS) {
-      leaving = lighterHalfOf(loops);
+    if (!parting.isEmpty()) {
+      takeFrom(carrier, parting);
+      startCarrier(parting);
     }
-    double leavingLoad = usedNanos(leaving) / passedNanos;
-    loops.forEach(loop -> loop.usedNanos = 0);
-    boolean isFull = carriers.size() >= mostThreads;
-    boolean fits = leavingLoad + otherLoad < (isFull ? account.load - leavingLoad : 0);
-    if (leaving.isEmpty()) {
-      return;
-    } else if (fits || leavingLoad + otherLoad < MERGE_BELOW) {
-      takeFrom(carrier, leaving);
-      join(other, leaving);
-      other.account.load = otherLoad + leavingLoad;
-      other.account.calmSinceNanos = nowNanos;
-    } else if (!isFull) {
-      takeFrom(carrier, leaving);
-      startCarrier(leaving).account.load = leavingLoad;
-    } else {
-      return;
-    }
-    account.load -= leavingLoad;
-    account.busyReviews = 0;
   }
 
-  /** The busiest loop stays, and each further one goes where there is less so far. */
-  private static List<CarriedLoop> lighterHalfOf(List<CarriedLoop> loops) {
-    List<CarriedLoop> staying = new ArrayList<>();
-    List<CarriedLoop> leaving = new ArrayList<>();
-    loops.stream()
-        .sorted(Comparator.comparingLong(loop -> -loop.usedNanos))
-        .forEachOrdered(
-            loop -> (usedNanos(leaving) < usedNanos(staying) ? leaving : staying).add(loop));
-    return leaving;
+  private static double shareOf(Carrier carrier, long nowNanos) {
+    if (carrier.occupancy.isReviewOverdue(nowNanos)) {
+      return carrier.isAwake() ? 1 : 0;
+    }
+    return Occupancy.shareOf(loadsOf(carrier.assigned()));
   }
 
-  private static long usedNanos(List<CarriedLoop> loops) {
-    return loops.stream().mapToLong(loop -> loop.usedNanos).sum();
+  private static List<Load> loadsOf(List<CarriedLoop> loops) {
+    return loops.stream().map(loop -> loop.load).toList();
   }
 
   private static boolean canShare(CarriedLoop loop) {
     return loop.poller == null || loop.poller.canShareThread();
   }
 
-  /** Null if there is none that could take further loops. */
-  private Carrier calmestBeside(Carrier except, long nowNanos) {
-    return carriers.stream()
-        .filter(it -> !it.equals(except) && it.assigned().stream().allMatch(LoopPool::canShare))
-        .min(Comparator.comparingDouble(it -> it.account.loadAt(nowNanos, it)))
-        .orElse(null);
+  private static boolean canShare(Carrier carrier) {
+    return carrier.assigned().stream().allMatch(LoopPool::canShare);
+  }
+
+  private List<Carrier> sharersBeside(Carrier except) {
+    return carriers.stream().filter(it -> !it.equals(except) && canShare(it)).toList();
   }
 
   private void takeFrom(Carrier carrier, List<CarriedLoop> leaving) {
@@ -229,16 +182,15 @@ public final class LoopPool {
     }
   }
 
-  private static void join(Carrier carrier, List<CarriedLoop> arriving) {
-    carrier.assign(Stream.concat(carrier.assigned().stream(), arriving.stream()).toList());
+  private static void join(Carrier carrier, CarriedLoop arriving) {
+    carrier.assign(Stream.concat(carrier.assigned().stream(), Stream.of(arriving)).toList());
   }
 
-  private Carrier startCarrier(List<CarriedLoop> loops) {
+  private void startCarrier(List<CarriedLoop> loops) {
     var carrier = new Carrier(this, unusedName());
     carriers.add(carrier);
     carrier.assign(loops);
     carrier.replaceThread(() -> {});
-    return carrier;
   }
 
   private String unusedName() {
