@@ -39,6 +39,10 @@ final class Reclaimer {
   private final RocksTable table;
   private final Database database;
   private final Path folder;
+
+  /** A smaller table is not surveyed for its growth. That costs more than the space is worth. */
+  private final long smallBytes;
+
   private long surveyedDeletions = -1;
   private long surveyedBytes;
 
@@ -61,7 +65,8 @@ final class Reclaimer {
 
   private long freedBytes;
 
-  Reclaimer(RocksTable table, Database database, Path folder) {
+  Reclaimer(RocksTable table, Database database, Path folder, long smallBytes) {
+    this.smallBytes = smallBytes;
     this.table = table;
     this.database = database;
     this.folder = folder;
@@ -78,7 +83,7 @@ final class Reclaimer {
     boolean hasChanged =
         hasDeleted
             || (awaitsFlush && bytes != surveyedBytes)
-            || bytes > GROWTH_PER_SURVEY * surveyedBytes;
+            || bytes > Math.max(smallBytes, GROWTH_PER_SURVEY * surveyedBytes);
     if (hasChanged && maySurvey && hasRested(LEAST_REST_NANOS, nowNanos)) {
       awaitsFlush = hasDeleted;
       surveyedDeletions = deletions;

@@ -61,6 +61,10 @@ public final class Rocks implements AutoCloseable {
   final ReplayBudget replayBudget;
 
   final BufferBudget bufferBudget;
+
+  /** About what the runs take that wait for their first merge. */
+  final long smallTableBytes;
+
   private final LongSupplier nanoTime;
   private final Cache cache;
   private final WriteBufferManager writeBuffers;
@@ -99,6 +103,7 @@ public final class Rocks implements AutoCloseable {
     this.nanoTime = nanoTime;
     this.bufferBudget = bufferBudget;
     this.replayBudget = replayBudget;
+    this.smallTableBytes = 8L * memtableBytesOf(cacheBytes);
     loadLibrary(scratch);
     cache = new LRUCache(cacheBytes);
     writeBuffers = new WriteBufferManager(cacheBytes / 2, cache);

@@ -61,7 +61,7 @@ public final class RocksTable implements Table, AutoCloseable {
     this.merger = new Merger(database, folder, rocks.merging);
     this.rows = new WriteBehind(database, merger, rocks.writers(), rocks.bufferBudget.newShare());
     this.asides = new Asides(rocks.readers());
-    this.reclaimer = new Reclaimer(this, database, folder);
+    this.reclaimer = new Reclaimer(this, database, folder, rocks.smallTableBytes);
     this.reclaiming = new Asides(rocks.reclaiming());
     this.flushing = new Asides(rocks.writers());
     this.unflushed = rocks.replayBudget.open(() -> flushing.start(this::flushWithBuffers));

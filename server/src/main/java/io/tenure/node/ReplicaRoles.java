@@ -40,6 +40,8 @@ final class ReplicaRoles {
   /** For all of the store's shards together, however many it comes to hold. */
   private static final long LEASE_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 10;
 
+  private static final long HOME_CACHE_BYTES = LEASE_CACHE_BYTES / 5;
+
   private final NodeOptions options;
   private final Transport transport;
 
@@ -52,6 +54,7 @@ final class ReplicaRoles {
   private volatile Layout layout = Layout.NONE;
 
   private volatile long leaseBytesPerShard;
+  private volatile long homeBytesPerPartition;
   private volatile CopyLimits copyLimits;
 
   ReplicaRoles(NodeOptions options, Wiring wiring, DataFolder data) {
@@ -113,13 +116,15 @@ final class ReplicaRoles {
     place(Formats.isServed(latest.map()) ? latest.map() : withOnlyItsOwnGroup(latest));
   }
 
+  private long countHeld(ClusterMap map, Group.Kind kind) {
+    return map.getGroupsList().stream().filter(it -> it.getKind() == kind && holds(it)).count();
+  }
+
   private void place(ClusterMap map) {
-    long shards =
-        map.getGroupsList().stream()
-            .filter(group -> group.getKind() == Group.Kind.SHARD && holds(group))
-            .count();
+    long shards = countHeld(map, Group.Kind.SHARD);
     Timeouts timeouts = Timeouts.of(map);
     leaseBytesPerShard = LEASE_CACHE_BYTES / Math.max(1, shards);
+    homeBytesPerPartition = HOME_CACHE_BYTES / Math.max(1, countHeld(map, Group.Kind.PARTITION));
     copyLimits = CopyLimits.of(Runtime.getRuntime().maxMemory(), shards);
     for (Group retired : map.getRetiredShardsList()) {
       replicas.retire(retired.getId(), retired.getRoundedTerm(), _ -> true);
@@ -169,7 +174,8 @@ final class ReplicaRoles {
         ClusterMap first = known.toBuilder().setIdSecret(RandomIds.newSecret()).build();
         yield parts -> new Coordinator(parts, options.coordinator.policy(), first);
       }
-      case PARTITION -> parts -> new Partition(parts, id -> layout.isOrWasShard(id));
+      case PARTITION ->
+          parts -> new Partition(parts, id -> layout.isOrWasShard(id), () -> homeBytesPerPartition);
       case SHARD ->
           parts ->
               new Shard(

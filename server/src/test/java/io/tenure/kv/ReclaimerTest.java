@@ -129,6 +129,9 @@ class ReclaimerTest {
   @ParameterizedTest
   @CsvSource({"1,0", "3,1"})
   void rowsAreOnlyReplaced_theTableIsMergedOnceMostOfItIsDead(int copies, int expectedMerges) {
+    close();
+    rocks = new Rocks(folder, 64 << 20); // With more memory, this table would count as small.
+    table = RocksTable.open(rocks, folder.resolve("table"));
     reclaimAfter(Duration.ofDays(1));
     for (int copy = 0; copy < copies; copy++) {
       put(SMALL, IntStream.range(0, SMALL_ROWS * 2 / 3), 200);

@@ -63,7 +63,7 @@ class ColdWriteTest {
 
   @Test
   void nameIsChosen_itsFirstWriteWaitsForNoCommitButTheDirectorys() {
-    assertThat(medianExcessMillis(NAMES)).isLessThan(2 * ROUND_TRIP_MILLIS);
+    assertThat(medianExcessMillis(NAMES)).isLessThan(2L * ROUND_TRIP_MILLIS);
   }
 
   /** They run on the last leader's proof, and the next one hears of them in their first commits. */

@@ -20,19 +20,33 @@ final class Lookups {
 
   private final Machine.Parts parts;
   private final Leadership leadership;
+  private final HomeCache cache;
   private final List<Lookup> gathered = new ArrayList<>();
 
-  Lookups(Machine.Parts parts, Leadership leadership) {
+  Lookups(Machine.Parts parts, Leadership leadership, HomeCache cache) {
+    this.cache = cache;
     this.parts = parts;
     this.leadership = leadership;
   }
 
   void add(Address asker, Question question) {
-    Glimpse row = parts.table().glimpse(HomeRow.key(question.getObject()));
-    if (row.isKnown()) {
-      leadership.answer(asker, question.getId(), HomeRow.answerFrom(row.value()));
-      return;
+    byte[] key = HomeRow.key(question.getObject());
+    byte[] row = cache.get(key);
+    if (row == null) {
+      Glimpse stored = parts.table().glimpse(key);
+      if (!stored.isKnown()) {
+        putAside(asker, question);
+        return;
+      }
+      row = stored.value();
+      if (row != null) {
+        cache.put(key, row);
+      }
     }
+    leadership.answer(asker, question.getId(), HomeRow.answerFrom(row));
+  }
+
+  private void putAside(Address asker, Question question) {
     gathered.add(new Lookup(asker, question));
     if (gathered.size() == MOST_PER_TASK) {
       start();

@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 
 /**
  * One replica of a directory partition.
@@ -38,6 +39,7 @@ import java.util.function.IntPredicate;
 public final class Partition implements Machine {
   private static final Duration ENTRY_INTERVAL = Duration.ofMillis(2);
   private static final int MAX_WAITING = 100_000;
+  private static final long DEFAULT_CACHE_BYTES = 1 << 20;
 
   private static final long QUIET_NANOS = Duration.ofMillis(200).toNanos();
 
@@ -62,6 +64,7 @@ public final class Partition implements Machine {
   private final Leadership leadership;
   private final Loop loop;
   private final Pacer pacer;
+  private final HomeCache cache;
   private final Lookups lookups;
   private final HeldSnapshots snapshots;
   private final TrialLeases trials;
@@ -78,13 +81,19 @@ public final class Partition implements Machine {
 
   /** A name's first home is for ever, so it has to be a shard in this node's map. */
   public Partition(Parts parts, IntPredicate isShard) {
+    this(parts, isShard, () -> DEFAULT_CACHE_BYTES);
+  }
+
+  /** The same with so much of the heap for its homes. */
+  public Partition(Parts parts, IntPredicate isShard, LongSupplier cacheBytes) {
+    this.cache = new HomeCache(cacheBytes);
     this.isShard = isShard;
     this.table = parts.table();
     this.log = parts.log();
     this.loop = parts.loop();
     this.leadership = new Leadership(parts);
     this.pacer = new Pacer(parts.loop(), ENTRY_INTERVAL, this::propose);
-    this.lookups = new Lookups(parts, leadership);
+    this.lookups = new Lookups(parts, leadership, cache);
     this.snapshots = new HeldSnapshots(parts, leadership, HomeExporter::read);
     this.trials =
         new TrialLeases(parts, leadership, this::proposeTrial, this::answerTrial, _ -> true);
@@ -229,7 +238,10 @@ public final class Partition implements Machine {
               home.getObject(), it -> HomeRow.moveIn(rowOf(it, home.getAbsentAtIndex())));
       if (home.getMove() > lastMove) {
         stagedMoves.put(home.getObject(), home.getMove());
-        table.put(HomeRow.key(home.getObject()), HomeRow.of(home));
+        byte[] key = HomeRow.key(home.getObject());
+        byte[] row = HomeRow.of(home);
+        table.put(key, row);
+        cache.put(key, row);
       }
     }
     table.commit(index);
@@ -283,6 +295,10 @@ public final class Partition implements Machine {
 
   private byte[] rowOf(String object, long absentAtIndex) {
     byte[] key = HomeRow.key(object);
+    byte[] cached = cache.get(key);
+    if (cached != null) {
+      return cached;
+    }
     return absentAtIndex == 0 ? table.get(key) : table.get(key, null, absentAtIndex);
   }
 }

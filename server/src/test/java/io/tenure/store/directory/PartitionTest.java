@@ -9,6 +9,7 @@ import io.tenure.kv.MemoryTable;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
+import io.tenure.wire.DirectoryEntry;
 import io.tenure.wire.Question;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,6 +76,21 @@ class PartitionTest {
     assertThat(proposed).hasSize(2);
     partition.apply(1, proposed.getLast());
     assertThat(sent).hasSize(2).allMatch(it -> ((Answer) it).hasDeclined());
+  }
+
+  @Test
+  void aHomeWasLookedUpAndThenMoves_theNextLookupHasTheNewOne() {
+    Question.Builder find = Question.newBuilder().setObject("counter/x");
+    find.setFindHome(Question.Plain.getDefaultInstance());
+    for (int move = 0; move < 2; move++) {
+      DirectoryEntry.Builder entry = DirectoryEntry.newBuilder();
+      entry.addHomesBuilder().setObject("counter/x").setShard(SHARD + move).setMove(move);
+      partition.apply(move + 1, entry.build().toByteString());
+      partition.receive(Address.host("host"), find.build());
+      loop.runFor(20);
+    }
+
+    assertThat(sent).extracting(it -> ((Answer) it).getHome()).containsExactly(SHARD, SHARD + 1);
   }
 
   private void confirm(String object) {
