@@ -19,7 +19,8 @@ final class HeapGoal {
   /** While the heap grows, one in so many allocated bytes lands in new memory. */
   private static final int BYTES_PER_NEW_BYTE = 8;
 
-  private static final long SMALLEST_BYTES = 96 << 20;
+  /** ZGC counts about half of this as used even in an idle node, and would collect without pause in less. */
+  static final long SMALLEST_BYTES = 128 << 20;
 
   /** Each second. Slow, because memory that was given back is dear to get again. */
   private static final double FORGETTING = 0.998;
@@ -33,6 +34,10 @@ final class HeapGoal {
   HeapGoal(long leastBytes, long mostBytes) {
     this.leastBytes = Math.min(Math.max(leastBytes, SMALLEST_BYTES), mostBytes);
     this.mostBytes = mostBytes;
+  }
+
+  long leastBytes() {
+    return leastBytes;
   }
 
   long after(Second second, long liveBytes, long heapBytes) {

@@ -50,10 +50,13 @@ final class HeapSizer {
 
   private void keepSizing() {
     long reserveBytes = HeapReserve.bytes();
-    Optional<HeapPages> pages = HeapFile.find().map(HeapPages::new).filter(HeapPages::start);
-    pages.ifPresentOrElse(it -> it.expect(reserveBytes), () -> HeapReserve.touch(reserveBytes));
     var goal =
         new HeapGoal(Math.max(reserveBytes, bytesOf("InitialHeapSize")), HeapMonitor.CROWDED_BYTES);
+    jvm.setVMOption(SOFT_LIMIT, Long.toString(goal.leastBytes()));
+    Optional<HeapPages> pages = HeapFile.find().map(HeapPages::new).filter(HeapPages::start);
+    if (reserveBytes > 0) {
+      pages.ifPresentOrElse(it -> it.expect(reserveBytes), () -> HeapReserve.touch(reserveBytes));
+    }
     for (long seconds = 0; ; seconds++) {
       long allocatedBefore = threads.getTotalThreadAllocatedBytes();
       long refusedBefore = refusedCalls.getAsLong();
@@ -69,7 +72,10 @@ final class HeapSizer {
       long marginBytes = Math.min(second.allocatedBytes(), MOST_MARGIN_BYTES);
       long heapBytes = Runtime.getRuntime().totalMemory();
       long nextBytes = Math.clamp(goalBytes, heapBytes, heapBytes + second.allocatedBytes());
-      pages.ifPresent(it -> it.expect(Math.max(reserveBytes, nextBytes + marginBytes)));
+      // Much of an idle node's heap has never been touched, and huge pages would give it memory.
+      if (reserveBytes > 0 || goalBytes > 2 * HeapGoal.SMALLEST_BYTES) {
+        pages.ifPresent(it -> it.expect(Math.max(reserveBytes, nextBytes + marginBytes)));
+      }
     }
   }
 

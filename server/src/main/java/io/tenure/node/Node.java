@@ -85,6 +85,7 @@ final class Node implements NodeControls {
 
   Node(NodeOptions options, boolean ownsProcess) {
     this.options = options;
+    HeapSizer.start(heap, () -> edge.map(EdgeRole::refusedCalls).orElse(0L));
     if (options.id == null) {
       options.id = DataFolder.idIn(options.data).orElseGet(() -> NodeIds.madeUp(options));
     }
@@ -144,7 +145,6 @@ final class Node implements NodeControls {
 
   /** The result comes only if the cluster refuses this node, and is the reason. */
   CompletableFuture<String> start() {
-    HeapSizer.start(heap, () -> edge.map(EdgeRole::refusedCalls).orElse(0L));
     new JvmMemoryMetrics().bindTo(meters);
     new ProcessorMetrics().bindTo(meters);
     wiring.transport.tally.bindTo(meters);

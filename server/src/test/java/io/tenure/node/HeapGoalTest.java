@@ -21,7 +21,7 @@ class HeapGoalTest {
 
   @Test
   void idleNode_staysSmall() {
-    assertThat(after(60, 0, 20, 64)).isEqualTo(96);
+    assertThat(after(60, 0, 20, 64)).isEqualTo(128);
   }
 
   @Test
@@ -62,7 +62,7 @@ class HeapGoalTest {
     after(10, 100, 0, 800);
 
     assertThat(after(60, 0, 0, 800)).isEqualTo(800);
-    assertThat(after(3_600, 0, 0, 800)).isEqualTo(96);
+    assertThat(after(3_600, 0, 0, 800)).isEqualTo(128);
   }
 
   @Test
