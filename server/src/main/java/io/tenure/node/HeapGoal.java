@@ -19,7 +19,10 @@ final class HeapGoal {
   /** While the heap grows, one in so many allocated bytes lands in new memory. */
   private static final int BYTES_PER_NEW_BYTE = 8;
 
-  /** ZGC counts about half of this as used even in an idle node, and would collect without pause in less. */
+  /**
+   * ZGC counts about half of this as used even in an idle node, and would collect without pause in
+   * less.
+   */
   static final long SMALLEST_BYTES = 128 << 20;
 
   /** Each second. Slow, because memory that was given back is dear to get again. */
