@@ -5,6 +5,7 @@ import io.tenure.group.Machine;
 import io.tenure.kv.Rocks;
 import io.tenure.loop.Loop;
 import io.tenure.loop.LoopPool;
+import io.tenure.raft.log.NodeLog;
 import io.tenure.raft.snapshot.CheckpointSender;
 import io.tenure.wire.Address;
 import io.tenure.wire.Outbox;
@@ -68,6 +69,9 @@ public final class Replicas implements Receiver, AutoCloseable {
       Function<Address, Outbox> outboxes,
       MapConfirmer mapConfirmer,
       Migration migration) {
+    var background =
+        Executors.newCachedThreadPool(
+            Thread.ofPlatform().name(node + "-disk-", 0).daemon().factory());
     shared =
         new NodeResources(
             node,
@@ -77,8 +81,8 @@ public final class Replicas implements Receiver, AutoCloseable {
             new Rocks(settings.folder(), settings.cacheBytes()),
             raftLoop,
             new LoopPool(node + "-machine", Runtime.getRuntime().availableProcessors()),
-            Executors.newCachedThreadPool(
-                Thread.ofPlatform().name(node + "-disk-", 0).daemon().factory()),
+            background,
+            new NodeLog(node, settings.folder(), raftLoop::execute, background),
             new CheckpointSender(node),
             mapConfirmer,
             migration,
@@ -218,6 +222,7 @@ public final class Replicas implements Receiver, AutoCloseable {
     }
     replicas.values().stream().map(Replica::stop).toList().forEach(CompletableFuture::join);
     removals.values().forEach(CompletableFuture::join);
+    shared.log().close();
     shared.checkpointSender().close();
     shared.background().shutdown();
     try {
