@@ -45,6 +45,11 @@ public final class AdmissionController {
 
   private static final int LEAST_FOR_RECOVERY = 5000;
 
+  /** How long a call may wait for a place before it is refused. */
+  private static final long PATIENCE_NANOS = Duration.ofMillis(400).toNanos();
+
+  private static final long BACKLOG_PATIENCE_NANOS = Duration.ofSeconds(4).toNanos();
+
   /** A host may have several loops, each with tenancies and a pressure of its own. */
   private record HostLoop(String host, long tenancy) {}
 
@@ -80,6 +85,7 @@ public final class AdmissionController {
   /** The queue that had no room for the latest call. */
   private AdmissionQueue full;
 
+  private long backlogEndsNanos;
   private long nextTickNanos;
   private long lagNanos;
 
@@ -90,6 +96,7 @@ public final class AdmissionController {
     this.owners = owners;
     this.refusals = context.meters().counter(Lane.SHED_METER);
     this.nextTickNanos = context.nanoTime();
+    this.backlogEndsNanos = nextTickNanos;
     this.objectRefusals = new RefusalPacer(context.loop(), this::refuse);
     this.sharedRefusals = new RefusalPacer(context.loop(), this::refuse);
     this.lag = new Lag(context);
@@ -101,6 +108,14 @@ public final class AdmissionController {
     long percent =
         delayNanos(context.nanoTime()) * OverloadDetector.ON_TARGET / LANE_TARGET.toNanos();
     return Math.clamp(percent, 0, Integer.MAX_VALUE);
+  }
+
+  /**
+   * A failover has left a backlog. That will pass, and refusing its calls would only add to it, so
+   * for the next seconds they may wait longer.
+   */
+  public void expectBacklog() {
+    backlogEndsNanos = context.loop().passNanos() + BACKLOG_PATIENCE_NANOS;
   }
 
   /** Whether the object's host has lately said that its queue is too long. */
@@ -164,7 +179,9 @@ public final class AdmissionController {
   public WaitingClient beginWait(Client client, String object, String method, Runnable whenDone) {
     long nowNanos = context.nanoTime();
     boolean isForObject = full.equals(queues.get(object));
-    var waiting = new WaitingClient(client, object, method, nowNanos, whenDone);
+    boolean willPass = !isForObject && nowNanos - backlogEndsNanos < 0;
+    long patienceNanos = willPass ? BACKLOG_PATIENCE_NANOS : PATIENCE_NANOS;
+    var waiting = new WaitingClient(client, object, method, nowNanos, patienceNanos, whenDone);
     full.add(waiting);
     (isForObject ? objectRefusals : sharedRefusals).add(waiting);
     return waiting;

@@ -2,7 +2,6 @@ package io.tenure.edge.admission;
 
 import io.tenure.edge.Client;
 import io.tenure.flow.MethodBuckets;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -11,14 +10,12 @@ import java.util.Queue;
  * which they came, and those that are left when the wait is over are refused together.
  */
 public final class WaitingClient {
-  /** How long a call may wait for a place before it is refused. */
-  private static final long PATIENCE_NANOS = Duration.ofMillis(400).toNanos();
-
   final Client client;
   final String object;
   final int methodBucket;
   final boolean isLight;
   final long sinceNanos;
+  private final long patienceNanos;
   final Runnable whenDone;
   final Queue<WaitingCall> calls = new ArrayDeque<>(1);
 
@@ -28,17 +25,24 @@ public final class WaitingClient {
   /** Its line in the queue that it was last in. */
   AdmissionQueue.Line line;
 
-  WaitingClient(Client client, String object, String method, long sinceNanos, Runnable whenDone) {
+  WaitingClient(
+      Client client,
+      String object,
+      String method,
+      long sinceNanos,
+      long patienceNanos,
+      Runnable whenDone) {
     this.client = client;
     this.object = object;
     this.methodBucket = MethodBuckets.of(object, method);
     this.isLight = client.isLight(sinceNanos);
     this.sinceNanos = sinceNanos;
+    this.patienceNanos = patienceNanos;
     this.whenDone = whenDone;
   }
 
   boolean isOverdue(long nowNanos) {
-    return nowNanos - sinceNanos >= PATIENCE_NANOS;
+    return nowNanos - sinceNanos >= patienceNanos;
   }
 
   /** While this is so, the connection's later calls must join these, and not overtake them. */

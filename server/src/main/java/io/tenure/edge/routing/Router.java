@@ -63,7 +63,7 @@ public final class Router {
     this.rosters = rosters;
     this.candidates = new Candidates(context, hosts, rosters);
     this.guesses = new Guesses(context, candidates);
-    this.takeovers = new Takeovers(context.loop());
+    this.takeovers = new Takeovers(context.loop(), calls.admission::expectBacklog);
     this.redirects = context.meters().counter("tenure.edge.redirects");
     this.retries = context.meters().counter("tenure.edge.retries");
     this.gets =

@@ -32,13 +32,15 @@ final class Takeovers {
   }
 
   private final Loop loop;
+  private final Runnable onBacklog;
   private final Map<Integer, Line> lines = new HashMap<>();
   private boolean isReleaseDue;
 
   /** The object whose turn it is just now, or null. */
   private String released;
 
-  Takeovers(Loop loop) {
+  Takeovers(Loop loop, Runnable onBacklog) {
+    this.onBacklog = onBacklog;
     this.loop = loop;
   }
 
@@ -48,6 +50,9 @@ final class Takeovers {
    */
   boolean begin(RoutedCall call, String object, int shard) {
     Line line = lines.computeIfAbsent(shard, _ -> new Line());
+    if (line.open.size() >= LEAST_PLACES_PER_SHARD) {
+      onBacklog.run();
+    }
     boolean hasPlace =
         line.open.containsKey(object)
             || (hasRoom(line) && (line.waiting.isEmpty() || object.equals(released)));

@@ -154,7 +154,23 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void aFailoverHasLeftABacklog_callsWaitLongerUntilItIsOver() {
+    overloadTheLane();
+    admission.expectBacklog();
+    call("during", hog, OBJECT);
+    loop.runFor(3900);
+    assertThat(refused).isEmpty();
+
+    loop.runFor(200);
+    call("after", hog, OBJECT);
+    loop.runFor(500);
+
+    assertThat(refused).containsExactly("during", "after");
+  }
+
+  @Test
   void oneObjectIsFloodedDuringAFailover_itsCallsAreStillRefusedQuickly() {
+    admission.expectBacklog();
     admission.answered(
         callTo(OBJECT), 0, "host", Reply.newBuilder().setObjectPressure(900).build());
     admittedOf(1000, WITHOUT_OWNER);
