@@ -1,0 +1,34 @@
+# A small, quick start
+
+## The problem
+
+Three idle nodes of `dev` took about 1,000 MiB, and 17.7 s from their start to the first write on three cores. Both were to fall to 0.6 of that. **Both are missed,** at about 0.7. With `tenure aot-cache` the time is met.
+
+## Where it went
+
+A node's start took 15 s of CPU: 4.4 s in the optimising compiler, 2.1 in the quick one, 3.4 on the main thread, and 1 in making the heap's pages huge. The rest is spread over 11,000 classes and 1,800 lambdas.
+About 20 MB of objects are alive, but the heap had 240 to 270 MB, because nothing limited it for the first five seconds and `HeapPages` then gave all of it memory.
+
+## What was tried
+
+These are single runs on three cores of a busy machine, where equal runs differ by up to two seconds. Memory is the nodes' proportional set size, four seconds after the first write.
+
+| | First write, s | Memory, MiB | |
+|---|--:|--:|---|
+| 02eea3b8 | 18.0; 17.7 | 995; 993 | |
+| The new Raft and log | 17.0; 17.0 | 884; 894 | |
+| [A lower priority for the optimiser](compiling-beside-calls.md), and only the chosen command's options are read | 12.5 | 908 | Kept. Not measured apart |
+| That, and a soft limit of 64 MiB | 23.1 | 648 | The collector ran without pause |
+| A floor of 96 MiB, and a start's garbage does not size the heap | 13.0; 13.2 | 901; 752 | The collector still ran dozens of times |
+| **A floor of 128 MiB from the first moment, and small pages for an idle heap** | **12.8** | **711** | Kept |
+| That, trimming `malloc` every 3 s, and tenuring after one collection | 11.8 | 670 | A store trims after a minute anyway |
+| The floor of 96 MiB, with the AOT cache | 9.8 | 774 | `dev` now uses the cache if there is one |
+| Shenandoah, generational | 14.5 | 1,176 | |
+
+## What limits it
+
+ZGC counts 60 to 80 MB as used however little is alive, since it keeps partly filled pages of 2 and 32 MB. Outside the heap, classes take 62 MB and compiled code 23. So a node cannot get much under 220 MiB with this collector, and the target is 200.
+
+The AOT cache takes 40 s to make, and fits only one copy of the jars, so it is not part of the build. It saved no memory here.
+
+A node that is started by `./tenure node` still [touches a reserve](cold-jvms.md) of 512 MiB, which `dev` leaves out.
