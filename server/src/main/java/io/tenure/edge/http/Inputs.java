@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.tenure.edge.Code;
@@ -41,7 +40,7 @@ public final class Inputs {
   }
 
   public static String name(String name) throws Refusal {
-    if (name.isEmpty() || ByteBufUtil.utf8Bytes(name) > MAX_NAME_BYTES) {
+    if (name.isEmpty() || name.getBytes(UTF_8).length > MAX_NAME_BYTES) {
       throw Refusal.badRequest("a name is 1 to " + MAX_NAME_BYTES + " bytes of UTF-8");
     }
     return name;
