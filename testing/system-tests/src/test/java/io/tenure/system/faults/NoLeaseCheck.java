@@ -22,7 +22,7 @@ public final class NoLeaseCheck implements ClassFileTransformer {
     ClassTransform alwaysValid =
         (builder, element) -> {
           if (element instanceof MethodModel method
-              && method.methodName().equalsString("isValid")) {
+              && method.methodName().equalsString("isValidAt")) {
             builder.withMethodBody(
                 method.methodName(),
                 method.methodType(),
