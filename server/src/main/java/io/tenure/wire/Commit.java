@@ -378,6 +378,20 @@ public final class Commit {
       return this;
     }
 
+    /** A null value deletes the key. */
+    public Builder write(byte[] key, ByteString value) {
+      int part = out.begin(Integer.BYTES + key.length + (value == null ? 0 : value.size()));
+      if (value != null) {
+        out.addInt(key.length);
+      }
+      out.add(key, 0, key.length);
+      if (value != null) {
+        out.add(value);
+      }
+      out.end(part, value == null ? DELETE : WRITE);
+      return this;
+    }
+
     public Builder delete(ByteString key) {
       return add(DELETE, key);
     }
@@ -409,12 +423,17 @@ public final class Commit {
     }
 
     /** At most once. */
-    public Builder setKey(KeyRecord record) {
+    public Builder setKey(KeyDraft record) {
       CommitKey.write(record, out);
-      if (CommitKey.hasRest(record)) {
-        rare().setRestOfKey(CommitKey.restOf(record));
+      KeyRecord rest = record.rest == null ? null : record.rest.build();
+      if (rest != null && rest.getSerializedSize() > 0) {
+        rare().setRestOfKey(rest);
       }
       return this;
+    }
+
+    public Builder setKey(KeyRecord record) {
+      return setKey(KeyDraft.of(record));
     }
 
     public RareParts.Builder rare() {

@@ -13,7 +13,6 @@ import io.tenure.wire.StateKeys;
 import io.tenure.wire.Subscribe;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 
@@ -47,7 +46,7 @@ public record ClosedSockets(long after, long last, List<DirectMessage> closes) {
    * are among its outputs.
    */
   public static ClosedSockets madeBy(Turn turn) {
-    Collection<Entry> writes = turn.writesFrom(StateKeys.CLOSED_SOCKETS);
+    List<Entry> writes = turn.isPlain() ? List.of() : turn.writesFrom(StateKeys.CLOSED_SOCKETS);
     if (writes.isEmpty()) {
       return null;
     }
