@@ -39,6 +39,7 @@ final class Feed {
   private boolean isProbeDue = true;
   private boolean isAtEnd;
   private long sentNanos;
+  private long syncWithinNanos;
   private long awaitedSinceNanos;
 
   /** Replies to earlier calls are about a position that it has given up. */
@@ -137,7 +138,8 @@ final class Feed {
   /**
    * Sends what it may, up to this index. Returns how soon it must be asked again.
    *
-   * @param intervalNanos how far apart its appends may be while the peer keeps up
+   * @param intervalNanos how far apart its appends may be while the peer keeps up, and how long its
+   *     syncs may then wait
    */
   long send(long lastIndex, long intervalNanos, long nowNanos) {
     if (isProbing || !canBeContinued()) {
@@ -147,6 +149,8 @@ final class Feed {
       if (waitNanos >= Slack.LEAST_WAIT_NANOS) {
         return waitNanos;
       }
+      // A peer that is catching up must not wait for its disk any longer than it has to.
+      syncWithinNanos = isAtEnd && intervalNanos >= Slack.LEAST_WAIT_NANOS ? intervalNanos : 0;
       boolean mayGoOn = true;
       while (mayGoOn && nextIndex <= lastIndex && window.hasRoom() && reading == null) {
         mayGoOn = tryToSendOrRead(lastIndex, nowNanos);
@@ -214,7 +218,8 @@ final class Feed {
     if (savedIndex == nextIndex - 1) {
       awaitedSinceNanos = nowNanos;
     }
-    Call.Builder call = newCall(Call.Kind.APPEND, nextIndex - 1);
+    Call.Builder call =
+        newCall(Call.Kind.APPEND, nextIndex - 1).setSyncWithinNanos((int) syncWithinNanos);
     send(call.setHasEntries(true).setBody(Calls.bodyOf(entries)), nowNanos);
     window.sent(nextIndex, entries.getLast().index(), dataBytesOf(entries));
     nextIndex += entries.size();

@@ -20,6 +20,9 @@ final class Following {
   /** Up to here, its log has been shown to be the leader's. */
   private long sharedIndex;
 
+  /** The least that the appends since the last write allow, if there were any. */
+  private long syncWithinNanos = Raft.NEVER;
+
   Following(Seat seat, ReplicaId leader) {
     this.seat = seat;
     this.log = seat.log();
@@ -38,6 +41,10 @@ final class Following {
       return false;
     }
     log.merge(checked.entries());
+    if (!checked.entries().isEmpty()) {
+      syncWithinNanos =
+          Math.min(syncWithinNanos, Math.clamp(call.getSyncWithinNanos(), 0, Slack.MOST_NANOS));
+    }
     long lastIndex = previous.index() + checked.entries().size();
     sharedIndex = Math.max(sharedIndex, lastIndex);
     log.commitUpTo(Math.min(call.getCommittedIndex(), sharedIndex));
@@ -76,6 +83,13 @@ final class Following {
       last.reply.setLogEnd(new Position(0, index).toLogEnd());
       seat.mail().reply(leader, last.reply.setSavingNanos(nowNanos - last.arrivedNanos));
     }
+  }
+
+  /** How long the sync of the entries that it has taken since the last call may wait. */
+  long takeSyncDelayNanos() {
+    long delayNanos = syncWithinNanos == Raft.NEVER ? 0 : syncWithinNanos;
+    syncWithinNanos = Raft.NEVER;
+    return delayNanos;
   }
 
   private boolean isOnDisk(long index) {

@@ -67,9 +67,16 @@ public final class Raft {
       roles.following.acknowledge(nowNanos);
     }
     seat.mail().send();
-    log.write(leading == null ? 0 : leading.syncDelayNanos());
+    log.write(syncDelayNanos());
     delivery.deliver(roles);
     return waitNanos;
+  }
+
+  private long syncDelayNanos() {
+    if (roles.leading != null) {
+      return roles.leading.syncDelayNanos();
+    }
+    return roles.following == null ? 0 : roles.following.takeSyncDelayNanos();
   }
 
   /** To be called {@link #BEATS_PER_ELECTION_TIMEOUT} times a time-out, unless it is a follower. */

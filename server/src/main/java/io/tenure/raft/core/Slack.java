@@ -14,8 +14,10 @@ final class Slack {
   /** A timer costs about as much as it could save. */
   static final long LEAST_WAIT_NANOS = Duration.ofMillis(1).toNanos();
 
-  /** What a commit can lose when the nearest follower fails it. */
-  private static final long MOST_NANOS = Duration.ofMillis(25).toNanos();
+  /**
+   * A commit can lose twice this when the nearest follower fails it: for an append, and its sync.
+   */
+  static final long MOST_NANOS = Duration.ofMillis(25).toNanos();
 
   private Slack() {}
 
