@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.tenure.loop.Beat;
+import io.tenure.loop.Cadence;
 import io.tenure.wire.Relayed;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -23,7 +24,7 @@ final class Link {
   static final long MAX_RELAYED_BYTES = 4L * Tunnel.WINDOW_BYTES;
   private static final int TRIM_EVERY_BYTES = 1 << 20;
   private static final int WRITE_BYTES = 256 << 10;
-  private static final long LONGEST_BEAT_NANOS = 1 << 19;
+  private static final long LONGEST_BEAT_NANOS = Cadence.SHORT_PERIOD_NANOS;
 
   private record Queued(Frame frame, long sentNanos) {}
 
@@ -132,7 +133,7 @@ final class Link {
         }
         return;
       }
-      int expectedBytes = (int) Math.min(queuedBytes.get(), WRITE_BYTES / 16);
+      int expectedBytes = (int) Math.min(queuedBytes.get(), ScratchAllocator.SCRATCH_BYTES);
       ByteBuf out = connection.channel().alloc().ioBuffer(expectedBytes);
       // Each gets its share of a write, so that large commits on their way do not starve calls.
       int frames = takeDueFrames(urgent, dueNanos, out) + takeDueFrames(ordinary, dueNanos, out);
@@ -148,12 +149,15 @@ final class Link {
 
   /**
    * A packet costs far more than its bytes, so calls and replies for a distant peer go at most once
-   * a beat, which is under a hundredth of the round trip. Urgent frames are few, and every commit
-   * waits for them, so they keep no beat.
+   * a beat, which is under a 25th of the round trip. They go late in it, when the serving loops
+   * have mostly ended their passes. Urgent frames are few, and every commit waits for them, so they
+   * keep no beat.
    */
   private long beatFrom(long nanos) {
     long roundTripNanos = 2 * connections.delayNanos() + connections.current().roundTripNanos();
-    return Beat.atMost(Math.min(roundTripNanos / 100, LONGEST_BEAT_NANOS)).firstAtOrAfter(nanos);
+    Beat beat = Beat.atMost(Math.min(roundTripNanos / 25, LONGEST_BEAT_NANOS));
+    long earlyNanos = beat.periodNanos() / 4;
+    return beat.firstAtOrAfter(nanos + earlyNanos) - earlyNanos;
   }
 
   private boolean isEmpty() {

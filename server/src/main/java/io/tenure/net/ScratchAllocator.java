@@ -6,7 +6,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.util.concurrent.FastThreadLocal;
 
 /**
- * Gives a thread the same small buffer again and again, as long as it is free.
+ * Gives a thread the same buffer again and again, as long as it is free.
  *
  * <p>Nearly every buffer lives for one read or one write. Netty's pool hands out its memory in
  * rotation, so that each buffer is cold, and the kernel and then we wait for it to be fetched. This
@@ -16,13 +16,14 @@ import io.netty.util.concurrent.FastThreadLocal;
 public final class ScratchAllocator extends AbstractByteBufAllocator {
   public static final ScratchAllocator INSTANCE = new ScratchAllocator(ByteBufAllocator.DEFAULT);
 
-  static final int SCRATCH_BYTES = 8 << 10;
+  /** Netty reads no more at a time. Only the part that is used takes room in the cache. */
+  static final int SCRATCH_BYTES = 64 << 10;
 
   /**
    * A buffer that stays taken, as for a client that is slow to read, is left to its holder after so
    * many requests. That bounds how much more memory such holders keep than they asked for.
    */
-  static final int MISSES_BEFORE_REPLACING = 64;
+  static final int MISSES_BEFORE_REPLACING = 512;
 
   private static final class Scratch {
     ByteBuf buffer;

@@ -25,7 +25,7 @@ public record ReplicaContext(
     AtomicLong checkpointsInstalled) {
 
   public void send(String peer, RaftMessage.Builder message) {
-    message.addAllIncarnations(incarnations.header());
+    message.setIncarnations(incarnations.header());
     shared
         .outbox()
         .send(

@@ -14,6 +14,7 @@ import io.tenure.wire.Receiver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,7 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -49,7 +50,7 @@ public final class Replicas implements Receiver, AutoCloseable {
       Path folder, long checkpointBytes, long cacheBytes, Duration shrinkAfter) {}
 
   private final NodeResources shared;
-  private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
+  private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
   private final Map<Integer, CompletableFuture<Void>> removals = new HashMap<>();
   private final ReplicaFolders folders;
   private final Map<Integer, Set<Integer>> numbersOnDisk = new HashMap<>();
@@ -165,7 +166,10 @@ public final class Replicas implements Receiver, AutoCloseable {
 
   /** In the order of the groups, and at most a quarter of a second old. */
   public List<ReplicaStatus> status() {
-    return replicas.values().stream().map(Replica::status).toList();
+    return replicas.values().stream()
+        .map(Replica::status)
+        .sorted(Comparator.comparingInt(ReplicaStatus::group))
+        .toList();
   }
 
   /** By group, the silent nodes that {@link #vouch} would give up. Blocks for a moment. */

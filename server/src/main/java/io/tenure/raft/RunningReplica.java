@@ -136,7 +136,7 @@ final class RunningReplica {
 
   private boolean heeds(ReplicaId sender, RaftMessage message) {
     Verdict verdict =
-        context.incarnations().receive(sender, message.getIncarnationsList(), placement.get());
+        context.incarnations().receive(sender, message.getIncarnations(), placement.get());
     if (verdict == Verdict.RECEIVER_SUPERSEDED) {
       engine.latch.blow(new IOException("another process has taken part under this node's id"));
     } else if (verdict == Verdict.SENDER_SUPERSEDED

@@ -2,8 +2,11 @@ package io.tenure.raft.election;
 
 import static java.util.stream.Collectors.toMap;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.raft.Placement;
 import io.tenure.raft.ReplicaId;
+import io.tenure.wire.RaftMessage;
 import io.tenure.wire.RaftMessage.Incarnation;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,11 +46,16 @@ public final class Incarnations {
     /** Drop it, and tell the sender. */
     SENDER_SUPERSEDED,
     /** Drop it, and start again. */
-    RECEIVER_SUPERSEDED
+    RECEIVER_SUPERSEDED,
+    /** Drop it, since its header cannot be read. */
+    DAMAGED
   }
 
   /** The low bits of a number are random, so that two processes do not take the same one. */
   private static final int RANDOM_BITS = 20;
+
+  /** A group has a handful of replicas, and decoding takes many times the bytes. */
+  private static final int MOST_HEADER_BYTES = 64 << 10;
 
   private final ReplicaId self;
   private final RandomGenerator random;
@@ -56,10 +64,10 @@ public final class Incarnations {
   private final Set<ReplicaId> knownAtGate = new HashSet<>();
 
   /** The last header of each peer that was heeded, since which nothing has changed. */
-  private final Map<ReplicaId, List<Incarnation>> unchanged = new HashMap<>();
+  private final Map<ReplicaId, ByteString> unchanged = new HashMap<>();
 
   private long highestOfSelf;
-  private volatile List<Incarnation> header = List.of();
+  private volatile ByteString header = ByteString.EMPTY;
 
   public Incarnations(ReplicaId self, RandomGenerator random) {
     this.self = self;
@@ -86,7 +94,7 @@ public final class Incarnations {
   }
 
   /** What every message carries. Any thread may ask. */
-  public List<Incarnation> header() {
+  public ByteString header() {
     return header;
   }
 
@@ -96,9 +104,13 @@ public final class Incarnations {
   }
 
   /** Learns from a message's header. An earlier version sends none, and is always heeded. */
-  public Verdict receive(ReplicaId sender, List<Incarnation> theirs, Placement placement) {
-    if (theirs.isEmpty() || theirs.equals(unchanged.get(sender))) {
+  public Verdict receive(ReplicaId sender, ByteString theirHeader, Placement placement) {
+    if (theirHeader.isEmpty() || theirHeader.equals(unchanged.get(sender))) {
       return Verdict.HEED;
+    }
+    List<Incarnation> theirs = decode(theirHeader);
+    if (theirs.isEmpty()) {
+      return Verdict.DAMAGED;
     }
     Map<ReplicaId, Long> numbers = numbersIn(theirs);
     numbers.forEach(this::learn);
@@ -118,8 +130,19 @@ public final class Incarnations {
       return Verdict.SENDER_SUPERSEDED;
     }
     heeded.put(sender, number);
-    unchanged.put(sender, theirs);
+    unchanged.put(sender, theirHeader);
     return Verdict.HEED;
+  }
+
+  /** Empty if the bytes are no header. */
+  static List<Incarnation> decode(ByteString header) {
+    try {
+      return header.size() > MOST_HEADER_BYTES
+          ? List.of()
+          : RaftMessage.Incarnations.parseFrom(header).getNewestList();
+    } catch (InvalidProtocolBufferException _) {
+      return List.of();
+    }
   }
 
   static Map<ReplicaId, Long> numbersIn(List<Incarnation> header) {
@@ -152,10 +175,12 @@ public final class Incarnations {
   }
 
   private void changed() {
-    List<Incarnation> next =
+    List<Incarnation> all =
         newest.entrySet().stream()
             .map(it -> describe(it.getKey(), it.getValue(), knownAtGate.contains(it.getKey())))
             .toList();
+    ByteString next =
+        RaftMessage.Incarnations.newBuilder().addAllNewest(all).build().toByteString();
     if (!next.equals(header)) {
       header = next;
       unchanged.clear();

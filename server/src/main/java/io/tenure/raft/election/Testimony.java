@@ -101,7 +101,7 @@ public record Testimony(
         memory(answer.getIsWitness(), answer.getIsEmptied()),
         answer.getCommittedIndex(),
         answer.getCommittedTerm(),
-        Incarnations.numbersIn(message.getIncarnationsList()),
+        Incarnations.numbersIn(Incarnations.decode(message.getIncarnations())),
         formerLog,
         answer.hasLendsUpTo() ? Optional.of(Position.of(answer.getLendsUpTo())) : formerLog,
         answer.getUnmetLogsList().stream().map(Position::of).collect(toSet()),

@@ -5,9 +5,11 @@ import static io.tenure.raft.election.Incarnations.Verdict.RECEIVER_SUPERSEDED;
 import static io.tenure.raft.election.Incarnations.Verdict.SENDER_SUPERSEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.tenure.raft.Placement;
 import io.tenure.raft.ReplicaId;
 import io.tenure.raft.election.Incarnations.Verdict;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,7 +88,19 @@ class IncarnationsTest {
 
   @Test
   void aPeerRunsAVersionWithoutIncarnations_itIsHeeded() {
-    assertThat(a.incarnations.receive(c.id, List.of(), MAP)).isEqualTo(HEED);
+    assertThat(a.incarnations.receive(c.id, ByteString.EMPTY, MAP)).isEqualTo(HEED);
+  }
+
+  @Test
+  void aHeaderIsCutShortOrHuge_itsMessageIsDropped_andNothingIsLearned() {
+    ByteString header = c.incarnations.header();
+    ByteString before = a.incarnations.header();
+    ByteString huge = ByteString.copyFrom(Collections.nCopies(10_000, header));
+
+    for (ByteString bad : List.of(header.substring(0, header.size() - 1), huge)) {
+      assertThat(a.incarnations.receive(c.id, bad, MAP)).isEqualTo(Verdict.DAMAGED);
+    }
+    assertThat(a.incarnations.header()).isEqualTo(before);
   }
 
   private Life start(String node, long nowMillis) {
