@@ -48,10 +48,6 @@ Three nodes ran in one JVM, 30, 80 and 150 ms apart, with real disks and message
 That is an eighth less, on the same files, and on a machine that other work kept full. **The core wakes more threads than JRaft did,** and a commit took 0.3 ms longer there. JRaft's adapters sent on the proposer's thread and acknowledged on the log's, where now both pass through the raft loop.
 With a log that synced every append at once, the core gained nothing: 606 µs beside 623, with 22 wake-ups, in one pair on a quieter machine. So the gain needs the lazy syncs. No request of `peak` has been timed with it.
 
-## What is left
-
-- The raft loop is a thread of its own. `Replicas` makes it, and everything else takes any `Loop`. On the links' thread, each message would wake one thread less at each end.
-
 ## What has been run
 
 | | |
@@ -59,6 +55,8 @@ With a log that synced every append at once, the core gained nothing: 606 µs be
 | Passed, before the flat commits were merged | the 235 tests of `raft`'s groups and parts; `SchedulesTest`; torture's `FixedSeedsTest` and `SlowDisksTest`, and five planted bugs; 2,500 seeds of `StormTest` |
 | Passed, with the flat commits | the other three planted bugs; the nodes' start on all seven sets of old data; the simulation's storms on the core |
 | Checked by hand | All 69 checkpoints and 132 votes of the old data open. JRaft's own reader accepts each list of files as this build writes it again |
-| Not run | the whole suite; the other system tests, among them old backups; `TypeScriptSeedTest`; the check from outside; an earlier release on files that this build has written; any benchmark of requests |
+| Passed, once it was in main with the overwritten log | the whole suite but for one lint warning and one planted bug of the log's; `checks/upgrade.js` with `habit` from 02eea3b8, so a node can go back before the commit point |
+
+Seed 910010 of the schedules had failed with it, [through a fault of the check](bugs/schedule-demands-progress-past-a-lost-floor.md). The core has since [moved to the links' thread](replication-loop.md).
 
 A tree that was built before this change needs a clean build. Otherwise two deleted files under `META-INF/services` stay in the jar, and halt a node as it reads its log.
