@@ -192,7 +192,7 @@ final class Node implements NodeControls {
       returningLoad =
           Optional.of(wiring.start(address, NettyLoop.of(sockets.links), ReturningLoad::new));
     }
-    warmUp.start(this::areReplicasStarting, this::callsSoFar);
+    warmUp.start(() -> areReplicasStarting() && !WarmUp.hasCoresToSpare(), this::callsSoFar);
     log.info("{} runs in region {} as {}", options.id, options.region, wiring.self.getRolesList());
     // A removed edge may still have clients. A twin must not say another word.
     return refusal

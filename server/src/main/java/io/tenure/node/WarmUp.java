@@ -36,7 +36,6 @@ final class WarmUp {
   /** Replicas that take longer are waiting for their peers or an operator, and need no core. */
   private static final Duration LONGEST_WAIT_FOR_REPLICAS = Duration.ofSeconds(5);
 
-  /** With so many, the replicas and the rehearsal can run side by side. */
   private static final int CORES_FOR_BOTH = 4;
 
   private static final Duration POLL = Duration.ofMillis(50);
@@ -67,25 +66,25 @@ final class WarmUp {
   /**
    * Begins the rehearsal in the background.
    *
-   * @param areReplicasStarting the node's replicas get scarce cores first, so that they vote no
-   *     later
+   * @param doReplicasNeedCores the node's replicas get the cores first, so that they vote no later
    * @param realCalls how many calls of real clients the node has had
    */
-  void start(BooleanSupplier areReplicasStarting, DoubleSupplier realCalls) {
+  void start(BooleanSupplier doReplicasNeedCores, DoubleSupplier realCalls) {
     if (isCold) {
-      Thread.ofPlatform().name("warm-up").daemon().start(() -> run(areReplicasStarting, realCalls));
+      Thread.ofPlatform().name("warm-up").daemon().start(() -> run(doReplicasNeedCores, realCalls));
     }
   }
 
-  private static boolean hasCoresToSpare() {
+  /** Whether the rehearsal can run beside replicas that are starting, without slowing them. */
+  static boolean hasCoresToSpare() {
     return Runtime.getRuntime().availableProcessors() >= CORES_FOR_BOTH
         && CpuLoad.current() != CpuLoad.FULL;
   }
 
-  private void run(BooleanSupplier areReplicasStarting, DoubleSupplier realCalls) {
+  private void run(BooleanSupplier doReplicasNeedCores, DoubleSupplier realCalls) {
     try {
       long polls = LONGEST_WAIT_FOR_REPLICAS.dividedBy(POLL);
-      while (polls-- > 0 && !hasCoresToSpare() && areReplicasStarting.getAsBoolean()) {
+      while (polls-- > 0 && doReplicasNeedCores.getAsBoolean()) {
         Thread.sleep(POLL);
       }
       try (var rehearsal = new Rehearsal()) {
