@@ -12,11 +12,11 @@ The value had been only a hint before. The model test's cache held its whole tab
 
 ## Fix
 
-An empty value counts as unknown.
+An empty value counts as unknown. And no answer of `keyMayExist` is believed any more, since it also reports any error as a missing row. It only decides whether to make an ordinary read.
 
 ## Cost
 
-A row that really is empty is read from the disk. No lease or home is.
+A row that really is empty is read from the disk. No lease or home is. Every other row is looked up twice, the second time in warm caches.
 
 ## Tests
 

@@ -64,16 +64,17 @@ final class Database implements AutoCloseable {
     }
   }
 
+  /**
+   * The cache only decides whether to read, and the row always comes from {@link #get}. RocksDB's
+   * look at its cache gives an empty value if a file's index is missing, and no row after an error.
+   */
   Glimpse glimpse(byte[] key) {
-    Holder<byte[]> value = new Holder<>();
-    if (expiring.mayHold(key)) {
-      return Glimpse.UNKNOWN;
-    } else if (!db.keyMayExist(key, value)) {
-      return Glimpse.of(null);
-    }
-    // RocksDB also says that it has found an empty value if a file's index is not in the cache.
-    byte[] found = value.getValue();
-    return found == null || found.length == 0 ? Glimpse.UNKNOWN : Glimpse.of(found);
+    Holder<byte[]> cached = new Holder<>();
+    boolean needsDisk =
+        expiring.mayHold(key)
+            || (db.keyMayExist(key, cached)
+                && (cached.getValue() == null || cached.getValue().length == 0));
+    return needsDisk ? Glimpse.UNKNOWN : Glimpse.of(get(key));
   }
 
   /** Checks every block of every family. */

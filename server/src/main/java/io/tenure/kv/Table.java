@@ -33,7 +33,7 @@ public interface Table {
    */
   byte[] get(byte[] key, byte[] known, long knownAtIndex);
 
-  /** What memory alone shows of a row. It never waits for the disk. */
+  /** The result of {@link #get}, unless that would probably wait for the disk. */
   Glimpse glimpse(byte[] key);
 
   default boolean isKnownToLack(byte[] key) {

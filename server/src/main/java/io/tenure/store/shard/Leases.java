@@ -87,7 +87,7 @@ final class Leases {
     return cache.get(LeaseKey.of(object));
   }
 
-  /** The same, or null if that would take a read of the disk. */
+  /** The same, or null if that would probably take a read of the disk. */
   byte[] keepStoredIfInMemory(String object) {
     LeaseKey key = LeaseKey.of(object);
     byte[] value = cache.get(key);

@@ -15,9 +15,7 @@ import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
-import org.rocksdb.Env;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
@@ -87,10 +85,5 @@ public final class DiskHooks {
     db.pauseBackgroundWork();
     db.continueBackgroundWork();
     return Checkpoint.create(db);
-  }
-
-  /** On a busy machine, that wait would be long if those threads ran only on idle cores. */
-  public static Env keepPriority(Env env, Priority pool) {
-    return env;
   }
 }

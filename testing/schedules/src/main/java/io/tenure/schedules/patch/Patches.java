@@ -125,11 +125,7 @@ final class Patches {
         redirectCalls(
             SERVER,
             "org/rocksdb/Checkpoint.create\\(",
-            Hook.of(DiskHooks.class, "checkpointOnceIdle")),
-        redirectCalls(
-            SERVER,
-            "org/rocksdb/Env.lowerThreadPoolCPUPriority",
-            Hook.of(DiskHooks.class, "keepPriority")));
+            Hook.of(DiskHooks.class, "checkpointOnceIdle")));
   }
 
   private static List<Patch> observation() {
