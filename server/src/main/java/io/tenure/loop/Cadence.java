@@ -49,7 +49,7 @@ public final class Cadence {
     if (cpu == CpuLoad.LIGHT && gapNanos > LIGHT_LOAD_GAP_NANOS) {
       return Beat.NONE;
     }
-    long gatheringNanos = (cpu == CpuLoad.FULL ? 2 : 1) * company * gapNanos;
+    long gatheringNanos = gapNanos * company * (cpu == CpuLoad.FULL ? 2 : 1);
     long wantedNanos = Math.clamp(gatheringNanos, SHORT_PERIOD_NANOS, LONGEST_PERIOD_NANOS);
     return Beat.atMost(Math.min(patienceNanos, wantedNanos));
   }

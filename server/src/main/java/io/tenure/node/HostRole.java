@@ -177,7 +177,10 @@ final class HostRole {
                 });
   }
 
-  /** The loop must run no object code, whose slowness says nothing about the machine. */
+  /**
+   * The loop must run no object code, whose slowness says nothing about the machine. It may share a
+   * thread with such code, since slow code soon leaves that thread, and a probe has the last word.
+   */
   void watchForStarvation(Wiring wiring, Loop loop) {
     wiring.start(
         Address.starvation(wiring.self.getId()),
