@@ -2,6 +2,7 @@ package io.tenure.loop;
 
 import io.tenure.loop.Occupancy.Load;
 import io.tenure.loop.Occupancy.Moves;
+import io.tenure.loop.Occupancy.Neighbour;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -78,7 +79,7 @@ public final class LoopPool {
           long nowNanos = System.nanoTime();
           sharersBeside(null).stream()
               .filter(_ -> canShare(loop))
-              .min(Comparator.comparingDouble(it -> shareOf(it, nowNanos)))
+              .min(Comparator.comparingDouble(it -> asNeighbour(it, nowNanos).share()))
               .ifPresentOrElse(calmest -> join(calmest, loop), () -> startCarrier(List.of(loop)));
         });
   }
@@ -130,9 +131,9 @@ public final class LoopPool {
   private void moveLoopsOf(Carrier carrier, long nowNanos) {
     List<CarriedLoop> loops = carrier.assigned();
     List<Carrier> others = canShare(carrier) ? sharersBeside(carrier) : List.of();
-    double[] shares = others.stream().mapToDouble(it -> shareOf(it, nowNanos)).toArray();
+    List<Neighbour> neighbours = others.stream().map(it -> asNeighbour(it, nowNanos)).toList();
     boolean mayWiden = carriers.size() < mostThreads;
-    Moves moves = carrier.occupancy.review(loadsOf(loops), shares, mayWiden, nowNanos);
+    Moves moves = carrier.occupancy.review(loadsOf(loops), neighbours, mayWiden, nowNanos);
     List<CarriedLoop> parting = new ArrayList<>();
     for (CarriedLoop loop : loops) {
       Integer other = moves.toOthers().get(loop.load);
@@ -149,11 +150,11 @@ public final class LoopPool {
     }
   }
 
-  private static double shareOf(Carrier carrier, long nowNanos) {
-    if (carrier.occupancy.isReviewOverdue(nowNanos)) {
-      return carrier.isAwake() ? 1 : 0;
-    }
-    return Occupancy.shareOf(loadsOf(carrier.assigned()));
+  private static Neighbour asNeighbour(Carrier carrier, long nowNanos) {
+    var reviewed = Neighbour.of(loadsOf(carrier.assigned()));
+    return carrier.occupancy.isReviewOverdue(nowNanos)
+        ? new Neighbour(carrier.isAwake() ? 1 : 0, reviewed.hasSockets())
+        : reviewed;
   }
 
   private static List<Load> loadsOf(List<CarriedLoop> loops) {

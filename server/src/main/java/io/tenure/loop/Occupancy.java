@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * How busy one thread of a {@link LoopPool} has been, and the rule by which its loops leave it.
@@ -45,6 +46,13 @@ final class Occupancy {
     static final Moves NONE = new Moves(Map.of(), List.of());
   }
 
+  /** Another thread, which could take loops. */
+  record Neighbour(double share, boolean hasSockets) {
+    static Neighbour of(List<Load> loads) {
+      return new Neighbour(shareOf(loads), loads.stream().anyMatch(load -> load.hasSockets));
+    }
+  }
+
   private long reviewedNanos;
   private long calmSinceNanos;
 
@@ -53,7 +61,7 @@ final class Occupancy {
     calmSinceNanos = nowNanos;
   }
 
-  static double shareOf(List<Load> loads) {
+  private static double shareOf(List<Load> loads) {
     return loads.stream().mapToDouble(load -> load.share).sum();
   }
 
@@ -67,10 +75,9 @@ final class Occupancy {
   }
 
   /**
-   * @param others how busy the other threads are that could take loops
-   * @param mayWiden whether the pool may have a further thread
+   * Takes in what the loops have used. {@code mayWiden} says whether there may be a further thread.
    */
-  Moves review(List<Load> loads, double[] others, boolean mayWiden, long nowNanos) {
+  Moves review(List<Load> loads, List<Neighbour> others, boolean mayWiden, long nowNanos) {
     double passedNanos = (double) (nowNanos - reviewedNanos);
     reviewedNanos = nowNanos;
     boolean isSaturated =
@@ -96,18 +103,26 @@ final class Occupancy {
     return nowNanos - calmSinceNanos >= CALM_NANOS ? all : Moves.NONE;
   }
 
-  /** Each goes to the thread that is least busy by then, if that stays below the limit. */
-  private static Moves deal(List<Load> leaving, double[] others, double limit) {
-    double[] shares = others.clone();
+  /**
+   * Each goes to a thread that then stays below the limit. It prefers one that then has loops with
+   * and without sockets, and next the least busy.
+   */
+  private static Moves deal(List<Load> leaving, List<Neighbour> others, double limit) {
+    List<Neighbour> threads = new ArrayList<>(others);
     var moves = new Moves(new HashMap<>(), new ArrayList<>());
     for (Load load : leaving.stream().sorted(Comparator.comparing(it -> -it.share)).toList()) {
-      int calmest = 0;
-      for (int i = 1; i < shares.length; i++) {
-        calmest = shares[i] < shares[calmest] ? i : calmest;
-      }
-      if (shares.length > 0 && shares[calmest] + load.share < limit) {
-        shares[calmest] += load.share;
-        moves.toOthers.put(load, calmest);
+      Optional<Neighbour> best =
+          threads.stream()
+              .filter(it -> it.share + load.share < limit)
+              .min(
+                  Comparator.<Neighbour, Boolean>comparing(it -> it.hasSockets == load.hasSockets)
+                      .thenComparing(Neighbour::share));
+      if (best.isPresent()) {
+        Neighbour taker = best.get();
+        int index = threads.indexOf(taker);
+        threads.set(
+            index, new Neighbour(taker.share + load.share, taker.hasSockets || load.hasSockets));
+        moves.toOthers.put(load, index);
       } else {
         moves.toNewThread.add(load);
       }

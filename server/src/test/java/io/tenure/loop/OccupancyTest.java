@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.loop.Occupancy.Load;
 import io.tenure.loop.Occupancy.Moves;
+import io.tenure.loop.Occupancy.Neighbour;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -48,14 +49,14 @@ class OccupancyTest {
   }
 
   @Test
-  void eachLoopTakesAThirdAfterAFlood_theyPairUp() {
+  void eachLoopTakesAThirdAfterAFlood_theyPairUpWithSocketsOnEachThread() {
     want(0.9, 0.9);
     review(10);
 
     want(0.33, 0.33);
     review(100);
 
-    assertThat(threads).hasSize(4);
+    assertThat(threads.values()).hasSize(4).allMatch(it -> it.stream().anyMatch(lanes::contains));
   }
 
   @Test
@@ -112,8 +113,8 @@ class OccupancyTest {
   private void review(Occupancy thread) {
     List<Load> own = threads.get(thread);
     List<List<Load>> others = threads.values().stream().filter(it -> !it.equals(own)).toList();
-    double[] shares = others.stream().mapToDouble(Occupancy::shareOf).toArray();
-    Moves moves = thread.review(List.copyOf(own), shares, /* mayWiden= */ true, nowNanos);
+    List<Neighbour> neighbours = others.stream().map(Neighbour::of).toList();
+    Moves moves = thread.review(List.copyOf(own), neighbours, /* mayWiden= */ true, nowNanos);
     moves.toOthers().forEach((load, index) -> others.get(index).add(load));
     if (!moves.toNewThread().isEmpty()) {
       threads.put(new Occupancy(nowNanos), new ArrayList<>(moves.toNewThread()));
