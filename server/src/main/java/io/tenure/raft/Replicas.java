@@ -82,7 +82,7 @@ public final class Replicas implements Receiver, AutoCloseable {
             raftLoop,
             new LoopPool(node + "-machine", Runtime.getRuntime().availableProcessors()),
             background,
-            new NodeLog(node, settings.folder(), raftLoop::execute, background),
+            new NodeLog(node, settings.folder(), raftLoop, background),
             new CheckpointSender(node),
             mapConfirmer,
             migration,

@@ -22,20 +22,20 @@ public final class RecordsFuzzer {
   public static void fuzzerTestOneInput(byte[] input) {
     check(input);
     if (input.length >= LogRecord.HEADER_BYTES) {
-      check(withChecksum(input, 0).array());
+      check(withChecksum(input, 0));
     }
     if (input.length >= INNER + LogRecord.HEADER_BYTES) {
-      ByteBuffer record = withChecksum(input, INNER);
+      byte[] record = withChecksum(input, INNER);
       var crc = new CRC32C();
-      crc.update(record.array(), 0, INNER - Integer.BYTES);
-      crc.update(record.array(), INNER, LogRecord.HEADER_BYTES);
-      check(record.putInt(INNER - Integer.BYTES, (int) crc.getValue()).array());
+      crc.update(record, 0, INNER - Integer.BYTES);
+      crc.update(record, INNER, LogRecord.HEADER_BYTES);
+      check(ByteBuffer.wrap(record).putInt(INNER - Integer.BYTES, (int) crc.getValue()).array());
     }
   }
 
-  private static ByteBuffer withChecksum(byte[] input, int start) {
+  private static byte[] withChecksum(byte[] input, int start) {
     int checksum = checksum(input, start + LogRecord.HEADER_BYTES, input.length);
-    return ByteBuffer.wrap(input.clone()).putInt(start + Integer.BYTES, checksum);
+    return ByteBuffer.wrap(input.clone()).putInt(start + Integer.BYTES, checksum).array();
   }
 
   private static void check(byte[] bytes) {
