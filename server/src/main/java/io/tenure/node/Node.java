@@ -20,6 +20,7 @@ import io.tenure.edge.http.HttpServer;
 import io.tenure.edge.http.NodeControls;
 import io.tenure.edge.http.OriginPolicy;
 import io.tenure.edge.yjs.YjsProtocol;
+import io.tenure.host.lease.ReturningLoad;
 import io.tenure.net.NettyLoop;
 import io.tenure.net.Sockets;
 import io.tenure.net.Transport;
@@ -31,6 +32,7 @@ import io.tenure.telemetry.JsonLogs;
 import io.tenure.telemetry.MetricCatalog;
 import io.tenure.telemetry.TraceExport;
 import io.tenure.telemetry.Tracing;
+import io.tenure.wire.Address;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
 import io.tenure.yjs.YjsType;
@@ -78,10 +80,12 @@ final class Node implements NodeControls {
   private volatile Optional<BackupRelay> backupRelay = Optional.empty();
   private volatile Optional<DeployRelay> deployRelay = Optional.empty();
   private volatile Optional<FoundingControls> founding = Optional.empty();
+  private volatile Optional<ReturningLoad> returningLoad = Optional.empty();
   private volatile boolean isStopping;
 
   Node(NodeOptions options, boolean ownsProcess) {
     this.options = options;
+    HeapSizer.start(heap, () -> edge.map(EdgeRole::refusedCalls).orElse(0L));
     if (options.id == null) {
       options.id = DataFolder.idIn(options.data).orElseGet(() -> NodeIds.madeUp(options));
     }
@@ -103,7 +107,7 @@ final class Node implements NodeControls {
     if (options.noDetours) {
       transport.forbidDetours();
     }
-    NettyLoop.of(links).allowPauses(transport::patienceNanos, /* mayDelayTasks= */ false);
+    NettyLoop.of(links).allowPauses(transport::patienceNanos, /* servesClients= */ false);
     StallRecorder.start(folder.stallLog(), meters);
     TelemetryOptions telemetry = options.telemetry;
     traceExport = telemetry.traceExport(self);
@@ -141,7 +145,6 @@ final class Node implements NodeControls {
 
   /** The result comes only if the cluster refuses this node, and is the reason. */
   CompletableFuture<String> start() {
-    HeapSizer.start(heap, () -> edge.map(EdgeRole::refusedCalls).orElse(0L));
     new JvmMemoryMetrics().bindTo(meters);
     new ProcessorMetrics().bindTo(meters);
     wiring.transport.tally.bindTo(meters);
@@ -184,7 +187,12 @@ final class Node implements NodeControls {
     NettyLoop.of(sockets.links).every(CATCH_UP_INTERVAL, this::watchCatchUp);
     host.ifPresent(role -> role.watchWarmUp(warmUp::isCold));
     host.ifPresent(role -> role.watchForStarvation(wiring, NettyLoop.of(sockets.links)));
-    warmUp.start(this::areReplicasStarting, this::callsSoFar);
+    if (host.isPresent() && options.warmsUp) {
+      Address address = Address.returningLoad(options.id);
+      returningLoad =
+          Optional.of(wiring.start(address, NettyLoop.of(sockets.links), ReturningLoad::new));
+    }
+    warmUp.start(() -> areReplicasStarting() && !WarmUp.hasCoresToSpare(), this::callsSoFar);
     log.info("{} runs in region {} as {}", options.id, options.region, wiring.self.getRolesList());
     // A removed edge may still have clients. A twin must not say another word.
     return refusal
@@ -212,7 +220,10 @@ final class Node implements NodeControls {
 
   @Override
   public List<String> obstacles() {
-    return isDraining() ? List.of(DRAINING) : troubles();
+    List<String> obstacles = isDraining() ? List.of(DRAINING) : troubles();
+    return obstacles.isEmpty() && returningLoad.filter(ReturningLoad::isUnderWay).isPresent()
+        ? List.of("other hosts are still handing this node's objects back")
+        : obstacles;
   }
 
   @Override

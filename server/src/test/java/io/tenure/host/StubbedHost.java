@@ -9,7 +9,6 @@ import io.tenure.flow.NodeBudget;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
-import io.tenure.legacy.ProtoOperation;
 import io.tenure.loop.Loop;
 import io.tenure.quillroom.Board;
 import io.tenure.quillroom.Chat;
@@ -21,7 +20,6 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
-import io.tenure.wire.Batches;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.ClaimResult;
@@ -33,6 +31,8 @@ import io.tenure.wire.Group;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Load;
 import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Operation;
+import io.tenure.wire.Operations;
 import io.tenure.wire.Page;
 import io.tenure.wire.PresenceReport;
 import io.tenure.wire.Question;
@@ -280,7 +280,7 @@ public final class StubbedHost {
 
   private BatchResult applied(Batch batch) {
     saidItIsFull = batch.getHostIsFull();
-    for (ProtoOperation operation : Batches.operationsOf(batch)) {
+    for (Operation operation : othersIn(batch)) {
       if (operation.hasTakeShares() && inheritsEverything) {
         shares.or(Shares.decode(operation.getTakeShares()));
       } else if (operation.hasGiveUpShares()) {
@@ -300,6 +300,14 @@ public final class StubbedHost {
     return result.build();
   }
 
+  /** Its operations but for commits, whose decoding would count as the host's own cost. */
+  private static List<Operation> othersIn(Batch batch) {
+    return Operations.of(batch).stream()
+        .filter(it -> !it.isCommit())
+        .map(Operations.Step::other)
+        .toList();
+  }
+
   private BatchResult resultOf(Batch batch) {
     BatchResult.Builder result =
         BatchResult.newBuilder()
@@ -308,7 +316,7 @@ public final class StubbedHost {
             .setNumber(batch.getNumber())
             .setIndex(batch.getNumber())
             .setVerdict(BatchResult.Verdict.APPLIED);
-    for (ProtoOperation operation : Batches.operationsOf(batch)) {
+    for (Operation operation : othersIn(batch)) {
       if (operation.hasClaim() && (claimsLose || operation.getClaim().getInheritedEpoch() == 0)) {
         result.addClaims(ClaimResult.newBuilder().setObject(operation.getObject()).setLease(lease));
       }

@@ -126,6 +126,24 @@ class ReclaimerTest {
     assertThat(merges).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,0", "3,1"})
+  void rowsAreOnlyReplaced_theTableIsMergedOnceMostOfItIsDead(int copies, int expectedMerges) {
+    close();
+    rocks = new Rocks(folder, 64 << 20); // With more memory, this table would count as small.
+    table = RocksTable.open(rocks, folder.resolve("table"));
+    reclaimAfter(Duration.ofDays(1));
+    for (int copy = 0; copy < copies; copy++) {
+      put(SMALL, IntStream.range(0, SMALL_ROWS * 2 / 3), 200);
+      put(LARGE, IntStream.range(0, LARGE_ROWS * 2 / 3), LARGE_BYTES);
+      flush();
+    }
+
+    reclaimAfter(Duration.ofDays(1));
+
+    assertThat(merges).isEqualTo(expectedMerges);
+  }
+
   @Test
   void moreIsDeletedRightAfterAMerge_theNextWaitsForMinutes() throws IOException {
     clear(LARGE);

@@ -92,19 +92,29 @@ public final class CachedRange {
     return slots.length + rows.length;
   }
 
-  /** Asks memory for all the rows at once. */
-  void touchAll() {
+  /**
+   * Asks memory for some rows at once, whereas a reader would wait for each in turn. Their lengths
+   * are not known yet, so unless they are most of the range it asks only for their starts.
+   */
+  void touchRows(int firstIndex, int endIndex) {
     byte[] all = rows;
     int sum = 0;
-    for (int at = 0; at < end; at += CACHE_LINE_BYTES) {
-      sum += all[at];
+    if (2 * (endIndex - firstIndex) > slots.length) {
+      for (int at = 0; at < end; at += CACHE_LINE_BYTES) {
+        sum += all[at];
+      }
+    } else {
+      for (int index = firstIndex; index < endIndex; index++) {
+        sum += all[startOf(index)];
+      }
     }
     touched = sum;
   }
 
   boolean endsAbove(byte[] key) {
     byte[] limit = to;
-    return key.length > 0 && limit.length > 0 && key[0] != limit[0]
+    boolean differAtOnce = key.length > 0 && limit.length > 0 && key[0] != limit[0];
+    return differAtOnce
         ? Byte.compareUnsigned(key[0], limit[0]) < 0
         : Arrays.compareUnsigned(key, limit) < 0;
   }

@@ -64,7 +64,7 @@ public final class HostLoop extends CarriedLoop implements Turns {
   /** Starts the loop, on a thread of its own. */
   public HostLoop(String threadName, Duration turnLimit) {
     this(
-        HostLoops.newPool(threadName, 1),
+        HostLoops.newPool(threadName, 1, Runnable::run),
         threadName,
         turnLimit,
         SideLimits.LARGEST,
@@ -245,6 +245,9 @@ public final class HostLoop extends CarriedLoop implements Turns {
   /** The first task of a thread that has taken the place of one that a turn has kept. */
   private void carryOnWithout(TurnExecution turn, boolean stalled) {
     isRunningTurns = false;
+    if (stalled) {
+      chargeExtra(WEIGHT_OF_SLOW_TURNS * Watchdog.TICK_NANOS);
+    }
     lanes.adopt(turn, stalled);
     costly.resume();
     if (leftInRow > 0) {
