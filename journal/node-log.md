@@ -24,7 +24,7 @@ These are shares of a core, from three runs of 4 s in turn, on four reserved cor
 The second design was not built. Its column is the first design's code with all entries in one log, so it leaves out the sorting and copying that it would need. The node's log costs about a fifth more than that floor.
 Our first runs counted the whole process, and showed 26% for nine groups. That was the compiler.
 
-In one profile each of `peak` at a quarter of its rate, the log's code took 8.1 µs of a request where it had taken 12.2, with its sleeping and waking. The two runs were of different commits on a busy machine, and the kernel's `send` and `recv` took 27 and 31 µs in them, so the gain is nearer a quarter than a third. The log's garbage was about 60 bytes a request.
+In one profile each of `peak` at a quarter of its rate, the log's code took 8.1 µs of a request where it had taken 12.2, with its sleeping and waking. The two runs were of different commits on a busy machine, and the kernel's `send` and `recv` took 27 and 31 µs in them, so the gain is nearer a quarter than a third. The log's garbage was about 60 bytes a request. At the full rate, one profile gave it 5.2 µs, of which about one is sleeping and waking. The budget is 4.
 
 ## What it let us delete
 
@@ -68,5 +68,13 @@ Laps take a second, so nearly every cut now falls in a reused file. The check fr
 |---|---|
 | `ack-before-sync`, with four syncs at most | Caught. It had escaped while overlapping syncs came in bursts, and they are now spread evenly |
 | `reused-file-not-synced`: only a file's first lap is synced | Caught |
+| `own-files-not-synced`: a lap is overwritten although the replicas have not synced | The cluster did not come back, and the run said so. No test runs this one |
 
 Torture had once found `ack-before-sync` and still failed its test. It called a counter's add lost only if no later add made the same value again. It now also compares the total with the number of acknowledged adds.
+
+## What has been run
+
+The tests of `raft`, the schedules, all of `PlantedBugsTest`, torture's seed 1 with nine faults of disks, `checks/full-disks`, and the seven scripts of `checks/defects` that damage or measure a log. Ten faults that were planted in the log's code each failed one of its unit tests.
+[The check from outside](outside-runs.md#a-run-on-the-nodes-log) lost nothing through four losses of power, but broke its limit on waits.
+
+We have not measured how long a sync takes while tables are merged on the same disk. Nothing has run on macOS, or on a file system with a journal, where a replica's own sync may hold up the node's. The fuzzer has only replayed its corpus.

@@ -474,3 +474,10 @@ Both are `--pin --cores 2 --rate 1200 --faults known` on twelve cores. Neither l
 |---|---|--:|---|---|
 | ec460f34 | builds and other clusters used the same cores | 840,000 | **8, 17, 31** | 449 waits over 10 s: 23.0 s in `fill:100`, 17.9 s in `moved-to-restarted:501`, 16.6 s in `old-disk:502` and from the cold start, 13.1 s in `move-from-frozen:400` |
 | c13adb6d | nearly quiet | 656,000 | kept | 5.3 s in `all-killed:503`, 4.8 s in `move-from-frozen:400` |
+
+## A run on the node's log
+
+`MACHINES=1 --further --rate 100 --objects 300 --faults power-loss,power-loss-twice,power-loss-in-a-refill`, with unsynced overwrites undone for the first time. Three of its four losses of power brought back earlier records of a reused file.
+It had three cores where it needs ten, on a machine whose load average passed 150.
+
+Of 161,000 requests none was lost, doubled or answered wrongly. **Promise 8 broke:** 76 waits were over 10 s, up to 14.5 s after a node was killed, and one came before any fault. No replica logged a failure. We suppose that cores were lacking, but have not shown it, and did not repeat the run.
