@@ -6,6 +6,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -92,12 +93,22 @@ final class ClusterOptions {
     Set<String> regions = new TreeSet<>();
     Map<String, List<URI>> urls = new TreeMap<>();
     List<Cluster.Node> nodes = json.path("nodes").valueStream().map(ClusterOptions::node).toList();
-    for (Cluster.Node node : nodes) {
+    Map<String, List<URI>> sitesByRegion = new TreeMap<>();
+    Map<URI, Integer> siteMillis = new HashMap<>();
+    for (JsonNode entry : json.path("nodes")) {
+      Cluster.Node node = node(entry);
+      if (entry.has("site")) {
+        addEdge(sitesByRegion, entry.get("site").required("nearest").asString() + "=" + node.url());
+        siteMillis.put(node.url(), entry.get("site").required("rtt").asInt());
+        continue;
+      }
       regions.add(node.region());
       if (node.roles().contains("edge")) {
         addEdge(urls, node.region() + "=" + node.url());
       }
     }
+    // A region that has sites gets all its clients through them.
+    urls.putAll(sitesByRegion);
     edges.forEach(edge -> addEdge(urls, edge));
     regions.addAll(urls.keySet());
     Set<String> clientRegions = region == null ? urls.keySet() : Set.of(region);
@@ -105,7 +116,8 @@ final class ClusterOptions {
       throw new IllegalArgumentException("there is no edge for the clients to use");
     }
     String trips = roundTrips == null ? roundTripsIn(json) : roundTrips;
-    return new Cluster(urls, clientRegions, Geography.of(regions, trips), trips, nodes);
+    return new Cluster(
+        urls, clientRegions, Geography.of(regions, trips).withSites(siteMillis), trips, nodes);
   }
 
   private static void useCredentials(JsonNode security) {

@@ -15,6 +15,7 @@ import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
 import io.tenure.wire.ShareTables;
 import io.tenure.wire.Shares;
+import io.tenure.wire.Site;
 import io.tenure.wire.Timeouts;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,6 +28,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -56,6 +58,11 @@ public final class Layout {
   private final Map<Integer, Crew> crews = new ConcurrentHashMap<>();
   private final Map<GroupFromRegion, List<String>> replicaOrders = new ConcurrentHashMap<>();
   private final NavigableMap<String, List<NodeInfo>> nodesByRegion = new TreeMap<>();
+  private final SortedSet<String> regions = new TreeSet<>();
+  private final SortedSet<String> sites = new TreeSet<>();
+  private final Map<String, List<String>> regionsNearSites = new HashMap<>();
+  private final Map<String, String> servingRegions = new HashMap<>();
+  private final Map<String, Integer> siteNodeCounts = new HashMap<>();
 
   public Layout(ClusterMap map) {
     this.map = map;
@@ -93,6 +100,25 @@ public final class Layout {
       distances.put(List.of(distance.getFromRegion(), distance.getToRegion()), millis);
       distances.put(List.of(distance.getToRegion(), distance.getFromRegion()), millis);
     }
+    nodesByRegion.forEach(
+        (place, there) -> (areOnlyEdges(there) && !hasOpenShardIn(place) ? sites : regions).add(place));
+    map.getSitesList().stream().filter(site -> isSite(site.getName())).forEach(this::locate);
+  }
+
+  public static boolean areOnlyEdges(List<NodeInfo> nodes) {
+    return nodes.stream().allMatch(node -> node.getRolesList().equals(List.of(Role.EDGE)));
+  }
+
+  private void locate(Site site) {
+    regionsNearSites.put(site.getName(), site.getNearestRegionsList());
+    site.getNearestRegionsList().stream()
+        .filter(this::hasOpenShardIn)
+        .findFirst()
+        .ifPresent(
+            region -> {
+              servingRegions.put(site.getName(), region);
+              siteNodeCounts.merge(region, nodesIn(site.getName()).size(), Integer::sum);
+            });
   }
 
   /** Whether every node supports this one of the {@link Formats}, so that it may be used. */
@@ -131,8 +157,47 @@ public final class Layout {
     return info != null && info.getState() == NodeInfo.State.SERVING;
   }
 
+  /** The places that have more than edges. */
   public SortedSet<String> regions() {
-    return Collections.unmodifiableSortedSet(nodesByRegion.navigableKeySet());
+    return Collections.unmodifiableSortedSet(regions);
+  }
+
+  public SortedSet<String> sites() {
+    return Collections.unmodifiableSortedSet(sites);
+  }
+
+  /**
+   * A node's {@code --region} names its place. A place whose nodes are all edges and nothing else
+   * is a <em>site</em>, unless it is still the home of a shard. It holds no data, so only its own edges care where it is.
+   */
+  public boolean isSite(String place) {
+    return sites.contains(place);
+  }
+
+  public boolean isRegionOrSite(String place) {
+    return nodesByRegion.containsKey(place);
+  }
+
+  /** A site's regions, the nearest first. It is empty until the site has measured them. */
+  public List<String> regionsNear(String site) {
+    return regionsNearSites.getOrDefault(site, List.of());
+  }
+
+  /** The region whose callers this place's are: itself, or a site's nearest that has a shard. */
+  public String regionServing(String place) {
+    return servingRegions.getOrDefault(place, place);
+  }
+
+  /** How many nodes the region has, with those of the sites that it serves. */
+  public int nodesServedBy(String region) {
+    return nodesIn(region).size() + siteNodeCounts.getOrDefault(region, 0);
+  }
+
+  private Comparator<String> nearestTo(String place) {
+    List<String> near = regionsNear(place);
+    return near.isEmpty()
+        ? comparingInt(region -> roundTripMillis(place, region))
+        : comparingInt(region -> near.contains(region) ? near.indexOf(region) : near.size());
   }
 
   public List<NodeInfo> nodesIn(String region) {
@@ -240,9 +305,7 @@ public final class Layout {
   public int shardForNew(String object, String region) {
     List<Group> shards = openShards.get(region);
     if (shards == null) {
-      String nearest =
-          Collections.min(openShards.keySet(), comparingInt(home -> roundTripMillis(region, home)));
-      shards = openShards.get(nearest);
+      shards = openShards.get(Collections.min(openShards.keySet(), nearestTo(region)));
     }
     long hash = Hashes.of(object);
     return Collections.max(shards, comparingLong(shard -> rank(hash, shard.getId()))).getId();
@@ -317,8 +380,6 @@ public final class Layout {
   }
 
   public List<String> nearestFirst(String region, List<String> candidates) {
-    return candidates.stream()
-        .sorted(comparingInt(node -> roundTripMillis(region, regionOf(node))))
-        .toList();
+    return candidates.stream().sorted(comparing(this::regionOf, nearestTo(region))).toList();
   }
 }

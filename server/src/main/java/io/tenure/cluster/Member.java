@@ -106,6 +106,7 @@ public final class Member implements Receiver {
   private final Owner owner;
   private final GroupClient groupClient;
   private final Surveyor surveyor;
+  private final SiteSurvey siteSurvey;
   private final Joining joining;
   private final MapCopy copy;
   private final Uplink uplink;
@@ -120,6 +121,7 @@ public final class Member implements Receiver {
     this.owner = owner;
     this.groupClient = new GroupClient(context);
     this.surveyor = new Surveyor(context);
+    this.siteSurvey = new SiteSurvey(context);
     this.joining = new Joining(context, owner);
     this.copy = new MapCopy(context, owner::adopt);
     this.uplink = new Uplink(context, groupClient, new UplinkListener());
@@ -146,6 +148,7 @@ public final class Member implements Receiver {
       case MapOffered offer -> consider(from, offer);
       case MapWanted wanted -> offerMap(from, wanted);
       case ReportWanted wanted -> reportDirectly(from, wanted);
+      case Echo echo when echo.getReturning() && isAtSite() -> siteSurvey.returned(from, echo);
       case Echo echo -> surveyor.receive(from, echo);
       case Answer answer -> groupClient.answered(answer);
       case Leader leader -> groupClient.heardOf(leader);
@@ -159,6 +162,10 @@ public final class Member implements Receiver {
     uplink.linkLost(node);
   }
 
+  private boolean isAtSite() {
+    return context.layout().isSite(context.self().getRegion());
+  }
+
   private void tick() {
     groupClient.tick();
     if (copy.version() == 0) {
@@ -166,6 +173,7 @@ public final class Member implements Receiver {
       return;
     }
     surveyor.tick();
+    siteSurvey.tick();
     uplink.tick();
     if (isReportDue()) {
       reportedNanos = context.nanoTime();
@@ -190,7 +198,11 @@ public final class Member implements Receiver {
 
   /** The part of a report that the coordinator acts on. */
   private Report news() {
-    return owner.duties().addAllDistances(surveyor.findings()).build();
+    return owner
+        .duties()
+        .addAllDistances(surveyor.findings())
+        .addAllNearestRegions(siteSurvey.findings())
+        .build();
   }
 
   private Report report(Report news) {

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 /**
  * The tree up which reports go, and down which the map comes: a node, a relay in its region, the
  * nearest coordinator, the leading one. Every node works it out from the map, and a node that joins
- * or leaves changes little of it.
+ * or leaves changes little of it. A site reports through its nearest region.
  *
  * <p>Relays are stores. A relay could forge the map and the reports that it passes on, and edges
  * and hosts are not trusted so far.
@@ -32,7 +32,7 @@ final class Relays {
       return List.of();
     }
     List<String> nearest = layout.nearestFirst(node.getRegion(), coordinators);
-    List<String> relays = in(node.getRegion(), layout);
+    List<String> relays = in(layout.regionServing(node.getRegion()), layout);
     if (relays.contains(node.getId())) {
       return nearest;
     }
@@ -46,18 +46,18 @@ final class Relays {
 
   private static List<String> in(String region, Layout layout) {
     record Ranked(String node, long rank) {}
-    List<NodeInfo> there = layout.nodesIn(region);
-    if (there.size() <= SMALL_REGION) {
+    int served = layout.nodesServedBy(region);
+    if (served <= SMALL_REGION) {
       return List.of();
     }
     List<String> coordinators = layout.group(Layout.MAP_GROUP).getMembersList();
-    return there.stream()
+    return layout.nodesIn(region).stream()
         .filter(node -> node.getRolesList().contains(Role.STORE))
         .map(NodeInfo::getId)
         .filter(id -> layout.isServing(id) && !coordinators.contains(id))
         .map(id -> new Ranked(id, Hashes.of(id)))
         .sorted(comparingLong(Ranked::rank))
-        .limit(Math.max(2, Math.ceilDiv(there.size(), NODES_PER_RELAY)))
+        .limit(Math.max(2, Math.ceilDiv(served, NODES_PER_RELAY)))
         .map(Ranked::node)
         .toList();
   }

@@ -56,7 +56,11 @@ public final class ReportCheck {
   public static Report crediblePartOf(Report report, Layout layout) {
     NodeInfo node = report.getNode();
     List<Role> roles = node.getRolesList();
-    Report.Builder kept = report.toBuilder().clearDistances().clearTraffic();
+    Report.Builder kept = report.toBuilder().clearDistances().clearTraffic().clearNearestRegions();
+    report.getNearestRegionsList().stream()
+        .filter(layout.regions()::contains)
+        .distinct()
+        .forEach(kept::addNearestRegions);
     for (Distance distance : report.getDistancesList()) {
       int millis = distance.getRoundTripMillis();
       if (distance.getFromRegion().equals(node.getRegion())

@@ -16,7 +16,7 @@ import java.util.TreeMap;
  * cluster is laid out, it also tries to better those that the map has.
  *
  * <p>Either end can falsify a measurement. So edges and hosts take part only in a region that has
- * no {@linkplain Layout#isTrusted trusted} node.
+ * no {@linkplain Layout#isTrusted trusted} node. Sites have a {@link SiteSurvey} instead.
  */
 final class Surveyor {
   /** The first sample pays for the connection, and any may meet a pause, so the least counts. */
@@ -37,7 +37,7 @@ final class Surveyor {
     Layout layout = context.layout();
     for (String region : layout.regions()) {
       if (isWanted(region) && !isMeasured(region) && isOurTurn(layout)) {
-        List<NodeInfo> there = surveyorsIn(region);
+        List<NodeInfo> there = surveyorsIn(region, layout);
         send(Address.member(there.get(context.random().nextInt(there.size())).getId()));
       }
     }
@@ -45,15 +45,16 @@ final class Surveyor {
 
   /** A new region's first node must not be measured by a thousand at once. */
   private boolean isOurTurn(Layout layout) {
-    List<NodeInfo> here = surveyorsIn(context.self().getRegion());
+    List<NodeInfo> here = surveyorsIn(context.self().getRegion(), layout);
     // Any number of nodes may be waiting to get into the map.
     return layout.node(context.self().getId()).filter(here::contains).isPresent()
         && context.random().nextDouble() * here.size() < SURVEYORS_PER_REGION;
   }
 
-  private List<NodeInfo> surveyorsIn(String region) {
-    List<NodeInfo> all = context.layout().nodesIn(region);
-    return hasTrustedNode(region) ? all.stream().filter(Layout::isTrusted).toList() : all;
+  static List<NodeInfo> surveyorsIn(String region, Layout layout) {
+    List<NodeInfo> all = layout.nodesIn(region);
+    List<NodeInfo> trusted = all.stream().filter(Layout::isTrusted).toList();
+    return trusted.isEmpty() ? all : trusted;
   }
 
   private boolean hasTrustedNode(String region) {
@@ -80,7 +81,7 @@ final class Surveyor {
                 ? fresh
                 : new Samples(
                     old.count() + 1, Math.min(old.leastNanos(), fresh.leastNanos()), isVerified));
-    if (!isMeasured(region)) {
+    if (isWanted(region) && !isMeasured(region)) {
       send(from);
     }
   }
@@ -108,8 +109,12 @@ final class Surveyor {
   }
 
   private boolean isWanted(String region) {
+    Layout layout = context.layout();
+    if (layout.isSite(region) || layout.isSite(context.self().getRegion())) {
+      return false;
+    }
     int millis = mappedMillis(region);
-    return millis == Layout.UNKNOWN_DISTANCE || (millis > 1 && !context.layout().isLaidOut());
+    return millis == Layout.UNKNOWN_DISTANCE || (millis > 1 && !layout.isLaidOut());
   }
 
   private int mappedMillis(String region) {

@@ -8,6 +8,7 @@ import io.tenure.coordinator.membership.DisplacedCallers;
 import io.tenure.coordinator.membership.Distances;
 import io.tenure.coordinator.membership.FormatUpgrade;
 import io.tenure.coordinator.membership.ShrunkGroups;
+import io.tenure.coordinator.membership.Sites;
 import io.tenure.coordinator.membership.StuckReplicas;
 import io.tenure.coordinator.membership.Workforce;
 import io.tenure.coordinator.placement.Evacuation;
@@ -95,6 +96,7 @@ public final class Planner {
     Set<Integer> sound = noteLeaders(map, census, workforce);
     arrivals.observe(workforce.fit(Role.STORE).values(), census.nowNanos());
     traffic.note(map, census, workforce);
+    Sites.note(map, workforce.layout, census);
     displacedCallers.note(map, workforce.layout, census);
 
     if (distances.areSettled(workforce.layout, census.nowNanos())) {

@@ -18,6 +18,12 @@ record Announcement(DevFolder folder, List<NodeProcess> processes, RoundTrips ro
       DevNode node = each.node();
       ObjectNode entry = nodes.addObject().put("id", node.id()).put("region", node.region());
       node.roles().forEach(entry.putArray("roles")::add);
+      if (DevSites.isSite(node.region())) {
+        entry
+            .putObject("site")
+            .put("nearest", DevSites.regionBeside(node.region()))
+            .put("rtt", roundTrips.millisOf(node.region()));
+      }
       entry.put("pid", each.process().pid());
       entry.put("url", node.url());
       entry.put("data", folder.dataOf(node).toString());

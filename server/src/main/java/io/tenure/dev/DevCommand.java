@@ -58,6 +58,15 @@ public final class DevCommand implements Callable<Integer> {
   @Option(names = "--stores", paramLabel = "N", description = "Store processes per region.")
   Integer stores;
 
+  // Shows what edges far from any store cost. Off because each is one more JVM. Set it to try or to
+  // measure such sites. See journal/sites.md.
+  @Option(
+      names = "--sites",
+      paramLabel = "N",
+      description =
+          "So many sites, each with one edge and no store. With --rtt, each is 2 to 40 ms from its nearest region.")
+  int sites;
+
   // Lets a coordinator fail without a store. Off because it takes three more JVMs. Set it to try a
   // cluster that has lost its coordinators. Not measured, and no journal entry treats it.
   @Option(names = "--coordinators-apart", description = "Coordinators get processes of their own.")
@@ -121,7 +130,8 @@ public final class DevCommand implements Callable<Integer> {
     PrintWriter err = spec.commandLine().getErr();
     try {
       Layout counted = Layout.of(edges, hosts, stores);
-      Layout layout = coordinatorsApart ? counted.withCoordinatorsApart() : counted;
+      Layout layout =
+          (coordinatorsApart ? counted.withCoordinatorsApart() : counted).withSites(sites);
       NodeCommands commands = plan(layout);
       commands.folder().check(layout);
       Preflight.checkNoSurvivors(commands.folder(), commands.nodes());

@@ -8,10 +8,12 @@ import java.util.List;
  *
  * @param separate false for one process per region with every role, when the counts are all 1
  * @param coordinatorsApart false if each region's first store is its coordinator too
+ * @param sites how many {@link DevSites} there are, in all
  */
-record Layout(boolean separate, int edges, int hosts, int stores, boolean coordinatorsApart) {
+record Layout(
+    boolean separate, int edges, int hosts, int stores, boolean coordinatorsApart, int sites) {
   static final List<String> REGIONS = List.of("a", "b", "c");
-  static final Layout COMBINED = new Layout(false, 1, 1, 1, false);
+  static final Layout COMBINED = new Layout(false, 1, 1, 1, false, 0);
 
   /** A node takes two ports, and all of them lie within 999 of the first. */
   private static final int MOST_NODES = 500;
@@ -29,17 +31,28 @@ record Layout(boolean separate, int edges, int hosts, int stores, boolean coordi
             count("--edges", edges),
             count("--hosts", hosts),
             count("--stores", stores),
-            false);
-    if (layout.nodeCount() > MOST_NODES) {
+            false,
+            0);
+    return layout.checked();
+  }
+
+  private Layout checked() throws CannotStart {
+    if (nodeCount() > MOST_NODES) {
       throw new CannotStart(
-          "that makes %d nodes, and there are ports for %d"
-              .formatted(layout.nodeCount(), MOST_NODES));
+          "that makes %d nodes, and there are ports for %d".formatted(nodeCount(), MOST_NODES));
     }
-    return layout;
+    return this;
+  }
+
+  Layout withSites(int count) throws CannotStart {
+    if (count < 0 || count > MOST_NODES) {
+      throw new CannotStart("--sites must be from 0 to %d, not %d".formatted(MOST_NODES, count));
+    }
+    return new Layout(separate, edges, hosts, stores, coordinatorsApart, count).checked();
   }
 
   Layout withCoordinatorsApart() {
-    return new Layout(true, edges, hosts, stores, true);
+    return new Layout(true, edges, hosts, stores, true, sites);
   }
 
   private static int count(String option, Integer given) throws CannotStart {
@@ -50,10 +63,13 @@ record Layout(boolean separate, int edges, int hosts, int stores, boolean coordi
   }
 
   int nodeCount() {
-    return REGIONS.size() * posts().size();
+    return REGIONS.size() * posts().size() + sites;
   }
 
-  /** The nodes, edges first. Their HTTP ports count up from the first, and the others follow. */
+  /**
+   * The regions' nodes, edges first, and then the sites'. Their HTTP ports count up from the first,
+   * and the others follow.
+   */
   List<DevNode> nodes(int firstPort) throws CannotStart {
     int highestFirstPort = LAST_PORT + 1 - 2 * nodeCount();
     if (firstPort < 1 || firstPort > highestFirstPort) {
@@ -67,6 +83,10 @@ record Layout(boolean separate, int edges, int hosts, int stores, boolean coordi
         String id = region + "-" + post.name();
         nodes.add(new DevNode(id, region, post.roles(), port, port + nodeCount()));
       }
+    }
+    for (String site : DevSites.names(sites)) {
+      int port = firstPort + nodes.size();
+      nodes.add(new DevNode(site + "-edge-1", site, List.of("edge"), port, port + nodeCount()));
     }
     return nodes;
   }

@@ -86,7 +86,10 @@ record NodeCommands(
       flags.addAll(folder.credentials().flagsFor(node));
     }
     if (roundTrips.any()) {
-      Collections.addAll(flags, "--rtt", roundTrips.asNodeOption());
+      // Sites do not talk to each other.
+      Stream<DevNode> met = DevSites.isSite(node.region()) ? Stream.of(node) : nodes.stream();
+      List<String> sites = met.map(DevNode::region).filter(DevSites::isSite).toList();
+      Collections.addAll(flags, "--rtt", roundTrips.withSites(sites).asNodeOption());
     }
     if (node.has("edge")) {
       Collections.addAll(flags, "--allow-origin", edgeOrigins());

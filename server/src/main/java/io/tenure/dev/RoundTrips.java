@@ -28,6 +28,26 @@ record RoundTrips(Map<String, Integer> millisByPair) {
     return millisByPair.values().stream().anyMatch(millis -> millis > 0);
   }
 
+  /** From a site to the region beside it. */
+  int millisOf(String site) {
+    return any() ? DevSites.millisOf(site) : 0;
+  }
+
+  /** The same, with the round trips from these sites to each region. */
+  RoundTrips withSites(List<String> sites) {
+    var all = new LinkedHashMap<>(millisByPair);
+    for (String site : sites) {
+      String beside = DevSites.regionBeside(site);
+      for (String region : Layout.REGIONS) {
+        int onward =
+            millisByPair.getOrDefault(
+                beside + "-" + region, millisByPair.getOrDefault(region + "-" + beside, 0));
+        all.put(region + "-" + site, millisOf(site) + onward);
+      }
+    }
+    return new RoundTrips(all);
+  }
+
   /** As a node's {@code --rtt} takes them. */
   String asNodeOption() {
     return millisByPair.entrySet().stream()

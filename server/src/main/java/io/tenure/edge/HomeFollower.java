@@ -19,6 +19,7 @@ import java.util.function.ObjIntConsumer;
 
 /**
  * Moves an object to this edge's region when its host says that most of its calls come from here.
+ * For an edge at a site, that is the nearest region.
  *
  * <p>Only a home that nobody chose may follow its callers. Until the first request for a move, the
  * name or its directory row says whether that is so, and from then on the object's lease does. The
@@ -64,7 +65,7 @@ public final class HomeFollower {
     Layout layout = context.layout();
     if (attempts < MOST_ATTEMPTS
         && !layout.map().getAreCallersDisplaced()
-        && layout.hasOpenShardIn(context.self().getRegion())
+        && layout.hasOpenShardIn(layout.regionServing(context.self().getRegion()))
         && layout.isShard(invitation.getShard())
         && Lengths.fits(invitation.getObject())) {
       attempts++;
@@ -126,7 +127,7 @@ public final class HomeFollower {
 
     private void moveHere(int shard, MoveStatus status, Following following) {
       Layout layout = context.layout();
-      String here = context.self().getRegion();
+      String here = layout.regionServing(context.self().getRegion());
       if (!layout.homeRegionOf(shard).equals(here)) {
         MoveRequest.Builder request =
             MoveRequest.newBuilder()

@@ -156,7 +156,7 @@ public final class Lane implements Receiver {
   }
 
   public boolean hasRegion(String region) {
-    return context.layout().regions().contains(region);
+    return context.layout().isRegionOrSite(region);
   }
 
   /** The generation is not told until the cluster serves, since a restore changes it until then. */
@@ -183,7 +183,7 @@ public final class Lane implements Receiver {
     Layout layout = context.layout();
     if (!layout.canServe()) {
       return Result.refusal(Code.UNAVAILABLE, "the cluster has no shards or no hosts yet");
-    } else if (!home.isEmpty() && !layout.regions().contains(home)) {
+    } else if (!home.isEmpty() && !layout.isRegionOrSite(home)) {
       return Result.refusal(Code.BAD_REQUEST, "Tenure-Home must be one of " + layout.regions());
     }
     String name =

@@ -66,6 +66,9 @@ final class Readiness {
     if (!layout.groups(Group.Kind.PARTITION).stream().allMatch(Group::getFounded)) {
       return Optional.of("the directory has not elected its first leaders yet");
     }
+    if (layout.isSite(self.getRegion()) && layout.regionsNear(self.getRegion()).isEmpty()) {
+      return Optional.of("this site has not yet measured which region is nearest");
+    }
     // A new store's shards take no names until they are ready, so only a region's first ones count.
     List<String> homes = shards.stream().map(Group::getHome).distinct().toList();
     boolean hasBegun = homes.stream().filter(layout::hasOpenShardIn).count() >= FIRST_REGIONS;

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tenure.coordinator.Policy;
 import io.tenure.coordinator.membership.Census;
 import io.tenure.coordinator.membership.Distances;
+import io.tenure.coordinator.membership.Sites;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
@@ -21,11 +22,12 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-/** Whoever has the key of the edge in region b lies about the distance to region a. */
+/** Whoever has the key of the edge and host in region b lies about the distance to region a. */
 class ForgedDistancesTest {
   private static final NodeInfo STORE_A = node("a-store", Role.STORE);
   private static final NodeInfo STORE_B = node("b-store", Role.STORE);
-  private static final NodeInfo EDGE_B = node("b-edge", Role.EDGE);
+  private static final NodeInfo EDGE_B =
+      node("b-edge", Role.EDGE).toBuilder().addRoles(Role.HOST).build();
 
   private final ClusterMap.Builder map =
       ClusterMap.newBuilder()
@@ -80,6 +82,39 @@ class ForgedDistancesTest {
     report(STORE_A, surveyor.findings());
 
     assertThat(layout().roundTripMillis("a", "b")).isEqualTo(30);
+  }
+
+  @Test
+  void inAReportFromASite_noDistanceCountsAtAll() {
+    NodeInfo site = node("s-edge", Role.EDGE);
+    map.addNodes(site);
+
+    report(site, List.of(fromBToA(60_000).toBuilder().setFromRegion("s").build()));
+
+    assertThat(map.getDistancesList()).isEmpty();
+  }
+
+  @Test
+  void inASitesOrder_onlyRegionsCount_eachOnce() {
+    NodeInfo site = node("s-edge", Role.EDGE);
+    map.addNodes(site);
+    Report.Builder said = Report.newBuilder().setNode(site);
+    said.addAllNearestRegions(List.of("nowhere", "b", "s", "b", "a"));
+
+    census.note(ReportCheck.crediblePartOf(said.build(), layout()));
+    Sites.note(map, layout(), census);
+
+    assertThat(layout().regionsNear("s")).containsExactly("b", "a");
+  }
+
+  @Test
+  void anEarlierReleaseHasMeasuredASite_itsDistancesGo() {
+    map.addNodes(node("s-edge", Role.EDGE));
+    map.addDistances(fromBToA(5).toBuilder().setFromRegion("s").setIsUnverified(true));
+
+    report(STORE_A, List.of());
+
+    assertThat(map.getDistancesList()).isEmpty();
   }
 
   private void echoThrice(NodeInfo from, Duration roundTrip) {

@@ -46,6 +46,26 @@ class PlanTest {
     assertThatThrownBy(() -> Layout.of(101, 60, 6)).hasMessageContaining("501 nodes");
   }
 
+  @Test
+  void sites_areEdgesBesideEachRegionInTurn_andFurtherFromTheOthers() throws CannotStart {
+    List<DevNode> nodes = Layout.of(null, null, null).withSites(300).nodes(7400);
+
+    assertThat(nodes.subList(3, nodes.size()))
+        .hasSize(300)
+        .allMatch(node -> node.roles().equals(List.of("edge")));
+    assertThat(nodes.stream().flatMap(node -> Stream.of(node.httpPort(), node.peerPort())))
+        .doesNotHaveDuplicates();
+    assertThat(
+            DevSites.names(300).stream().mapToInt(DevSites::millisOf).distinct().sorted().boxed())
+        .hasSize(39)
+        .startsWith(2)
+        .endsWith(40);
+    assertThat(RoundTrips.parse("30,80,150").withSites(List.of("s2")).asNodeOption())
+        .endsWith("a-s2=48,b-s2=18,c-s2=168");
+    assertThatThrownBy(() -> Layout.of(null, null, null).withSites(498))
+        .hasMessageContaining("501 nodes");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", "30", "30,80", "30,80,150,1", "30,-80,150", "a,b,c", "30,,150"})
   void malformedRoundTrips_areRefused(String option) {

@@ -63,10 +63,21 @@ final class ScaleNetwork {
   }
 
   static long oneWayNanos(SimNode from, SimNode to) {
-    String one = from.info.getRegion();
-    String other = to.info.getRegion();
+    String one = from.info.getRegion().substring(0, 1);
+    String other = to.info.getRegion().substring(0, 1);
     String pair = one.compareTo(other) < 0 ? one + other : other + one;
-    return ROUND_TRIP_MILLIS.getOrDefault(pair, NEARBY_MILLIS) * 500_000L;
+    int millis = ROUND_TRIP_MILLIS.getOrDefault(pair, NEARBY_MILLIS);
+    return (siteMillis(from) + millis + siteMillis(to)) * 500_000L;
+  }
+
+  /** The name of a site that is so far from this region, and reaches the others by way of it. */
+  static String site(String region, int millis, int number) {
+    return "%s_%d_%d".formatted(region, millis, number);
+  }
+
+  private static int siteMillis(SimNode node) {
+    String place = node.info.getRegion();
+    return place.contains("_") ? Integer.parseInt(place.split("_", -1)[1]) : 0;
   }
 
   void add(SimNode node) {

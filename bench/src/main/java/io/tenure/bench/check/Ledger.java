@@ -12,6 +12,9 @@ public final class Ledger {
   private static final int DUE_HIGH = 3;
   private static final int DUE_LOW = 4;
 
+  /** The high bits of a row's region hold the round trip from its writer's site. */
+  private static final int SITE_SHIFT = 16;
+
   private final int object;
   private final int inOrder;
   private final int earlierOrdinals;
@@ -166,7 +169,16 @@ public final class Ledger {
   }
 
   public synchronized int writerRegion(int ordinal) {
-    return rows.get(row(ordinal), REGION);
+    return rows.get(row(ordinal), REGION) & ((1 << SITE_SHIFT) - 1);
+  }
+
+  /** The write has gone through a site that is so far from its region. */
+  public synchronized void sentThroughSite(int ordinal, int millis) {
+    rows.set(row(ordinal), REGION, writerRegion(ordinal) | millis << SITE_SHIFT);
+  }
+
+  public synchronized int writersSiteMillis(int ordinal) {
+    return rows.get(row(ordinal), REGION) >>> SITE_SHIFT;
   }
 
   /** The rows start after the settled writes. */

@@ -26,6 +26,9 @@ final class Call {
   long keyHigh;
   long keyLow;
 
+  /** The round trip from the site of its first attempt to that site's region. */
+  int siteMillis;
+
   int attempts;
   boolean done;
   int seq;

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.tenure.bench.check.Answers;
 import io.tenure.bench.workload.Request;
+import java.net.URI;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
@@ -90,9 +91,23 @@ final class Lane {
       progress.retried();
     }
     if (call.request.seat() == Request.OVER_HTTP) {
-      pools.pick(call).send(call);
+      HttpPool pool = pools.pick(call);
+      noteSite(call, pool.edge());
+      pool.send(call);
     } else {
-      sockets.get(call.request.seat() / share.count()).send(call);
+      Socket socket = sockets.get(call.request.seat() / share.count());
+      noteSite(call, socket.edge());
+      socket.send(call);
+    }
+  }
+
+  private void noteSite(Call call, URI edge) {
+    int millis = call.attempts == 1 && edge != null ? plan.geography().siteMillis(edge) : 0;
+    if (millis > 0) {
+      call.siteMillis = millis;
+      if (call.request.write()) {
+        call.ledger.sentThroughSite(call.ordinal, millis);
+      }
     }
   }
 

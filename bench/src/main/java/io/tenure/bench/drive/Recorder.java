@@ -1,5 +1,7 @@
 package io.tenure.bench.drive;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.tenure.bench.check.Ledger;
 import io.tenure.bench.check.Ledgers;
 import io.tenure.bench.report.Aftermath;
@@ -75,6 +77,7 @@ final class Recorder implements Call.Owner {
         request.write()
             ? geography.writeFloorNanos(request.region(), home(request.object()))
             : geography.readFloorNanos(request.region(), home(request.object()));
+    floorNanos += MILLISECONDS.toNanos(call.siteMillis);
     long waitNanos = nowNanos - call.dueNanos;
     tallyAt(call.dueNanos).waited(Kind.of(request.write(), cold), waitNanos, floorNanos);
     if (request.write() && !cold) {
@@ -147,6 +150,9 @@ final class Recorder implements Call.Owner {
       int writer = socket.ledger.writerRegion(ordinal);
       int home = home(socket.seat.object());
       long floorNanos = plan.geography().deliveryFloorNanos(writer, home, socket.seat.region());
+      int sitesMillis =
+          socket.ledger.writersSiteMillis(ordinal) + plan.geography().siteMillis(socket.edge());
+      floorNanos += MILLISECONDS.toNanos(sitesMillis) / 2;
       tallyAt(dueNanos).waited(Kind.DELIVERY, clockNanos.getAsLong() - dueNanos, floorNanos);
     }
   }

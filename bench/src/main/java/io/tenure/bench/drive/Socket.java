@@ -48,6 +48,11 @@ final class Socket {
     this.ledger = lane.plan().ledgers().of(seat.object());
   }
 
+  /** The edge that it last connected to, or null. */
+  URI edge() {
+    return edge;
+  }
+
   void open(Runnable onFirstHello) {
     this.onFirstHello = onFirstHello;
     subscription = new Subscription(ledger, type.hasEvents());

@@ -1,5 +1,6 @@
 package io.tenure.bench.workload;
 
+import java.net.URI;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ public final class Geography {
   private final List<String> names;
   private final long[][] roundTripNanos;
   private final long[] nearestNanos;
+  private final Map<URI, Integer> siteMillis;
 
   /**
    * Takes the regions that are known, and any others that the round trips name.
@@ -75,6 +77,7 @@ public final class Geography {
 
   private Geography(List<String> names, Map<String, Double> millis) {
     this.names = names;
+    this.siteMillis = Map.of();
     roundTripNanos = new long[names.size()][names.size()];
     for (int from = 0; from < names.size() && !millis.isEmpty(); from++) {
       for (int to = from + 1; to < names.size(); to++) {
@@ -88,6 +91,23 @@ public final class Geography {
       }
     }
     nearestNanos = IntStream.range(0, names.size()).mapToLong(this::findNearestNanos).toArray();
+  }
+
+  private Geography(Geography regions, Map<URI, Integer> siteMillis) {
+    this.names = regions.names;
+    this.roundTripNanos = regions.roundTripNanos;
+    this.nearestNanos = regions.nearestNanos;
+    this.siteMillis = Map.copyOf(siteMillis);
+  }
+
+  /** Takes the edges that lie apart from any store, each with its round trip to its region. */
+  public Geography withSites(Map<URI, Integer> millisByEdge) {
+    return new Geography(this, millisByEdge);
+  }
+
+  /** What calling through this edge adds to the floors below. It is 0 unless it is at a site. */
+  public int siteMillis(URI edge) {
+    return siteMillis.isEmpty() ? 0 : siteMillis.getOrDefault(edge, 0);
   }
 
   private long findNearestNanos(int home) {

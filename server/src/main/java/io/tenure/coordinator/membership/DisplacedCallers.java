@@ -12,6 +12,9 @@ import java.util.OptionalLong;
  * Says in the map when some region's edges are all silent. That region's users then call through
  * other regions, and no home must follow them there. The mark stays for a while afterwards, since
  * clients do not return at once.
+ *
+ * <p>A site does not count. Among hundreds one is always silent, and its users mostly turn to
+ * another beside the same region.
  */
 public final class DisplacedCallers {
   /** With an election, this is still shorter than the calls that it takes to move a home. */

@@ -1,5 +1,6 @@
 package io.tenure.coordinator.membership;
 
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
 import io.tenure.cluster.Layout;
@@ -23,7 +24,8 @@ import java.util.function.Predicate;
  * laid out a shorter one replaces a longer. After that they stay, so that noise moves no replica.
  *
  * <p>An edge or a host may have been broken into, and say anything. A distance that rests on such a
- * node counts only while one of its two regions has neither a store nor a coordinator.
+ * node counts only while one of its two regions has neither a store nor a coordinator. {@link
+ * Sites} have none.
  */
 public final class Distances {
   /** A small cluster has no such rush, and does not wait. */
@@ -48,7 +50,14 @@ public final class Distances {
             .filter(Layout::isTrusted)
             .map(NodeInfo::getRegion)
             .collect(toSet());
-    Predicate<Distance> counts = it -> !it.getIsUnverified() || !trusted.containsAll(ends(it));
+    Map<String, List<NodeInfo>> places =
+        map.getNodesList().stream().collect(groupingBy(NodeInfo::getRegion));
+    Predicate<String> isRegion =
+        it -> places.containsKey(it) && !Layout.areOnlyEdges(places.get(it));
+    Predicate<Distance> counts =
+        it ->
+            !it.getIsUnverified()
+                || (!trusted.containsAll(ends(it)) && ends(it).stream().allMatch(isRegion));
     List<Distance> kept = map.getDistancesList().stream().filter(counts).toList();
     map.clearDistances().addAllDistances(kept);
     Map<Set<String>, Distance.Builder> known = new HashMap<>();

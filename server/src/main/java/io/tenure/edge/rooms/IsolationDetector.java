@@ -87,7 +87,7 @@ public final class IsolationDetector {
   /** In a cluster of one region, any other node is. */
   private boolean isOutside(String node) {
     Layout layout = context.layout();
-    return layout.regions().size() > 1
+    return layout.regions().size() + layout.sites().size() > 1
         ? !layout.regionOf(node).equals(context.self().getRegion())
         : !node.equals(context.self().getId());
   }

@@ -30,9 +30,12 @@ final class Guesses {
     this.wrong = context.meters().counter("tenure.edge.guesses.wrong");
   }
 
-  /** Empty if it is better to ask. A guess never leaves the region, where a wrong one is dear. */
+  /**
+   * Empty if it is better to ask. A guess goes only to the edge's own region or its site's nearest,
+   * since a wrong one is dear elsewhere.
+   */
   Optional<Hint> make(Invocation invocation) {
-    String here = context.self().getRegion();
+    String here = context.layout().regionServing(context.self().getRegion());
     boolean isWantedElsewhere = !invocation.home().isEmpty() && !invocation.home().equals(here);
     if (shareRight < 0.5 || isWantedElsewhere) {
       return Optional.empty();

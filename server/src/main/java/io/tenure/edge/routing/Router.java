@@ -139,7 +139,7 @@ public final class Router {
 
   /** Whether a client's {@code Tenure-Home} names a region that the cluster does not have. */
   public boolean isUnknownRegion(String home) {
-    return !home.isEmpty() && !context.layout().regions().contains(home);
+    return !home.isEmpty() && !context.layout().isRegionOrSite(home);
   }
 
   public String unknownRegionDetail() {

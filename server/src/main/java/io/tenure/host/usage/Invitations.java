@@ -28,7 +28,7 @@ public final class Invitations {
   public void count(Address caller, Call call) {
     Layout layout = context.layout();
     String here = context.self().getRegion();
-    String there = layout.regionOf(caller.node());
+    String there = layout.regionServing(layout.regionOf(caller.node()));
     // Only an edge can move an object, so other objects' calls never draw it anywhere.
     if (there.equals(here) || call.hasOrigin()) {
       callers.countAtHome(call.getObject());

@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 
 class DisplacedCallersTest {
   private final List<NodeInfo> edges = List.of(edge("a1"), edge("b1"), edge("b2"));
-  private final ClusterMap.Builder map = ClusterMap.newBuilder().addAllNodes(edges);
+  private final ClusterMap.Builder map =
+      ClusterMap.newBuilder().addAllNodes(edges).addNodes(store("a")).addNodes(store("b"));
   private final Census census = new Census(0);
   private DisplacedCallers watch = new DisplacedCallers();
 
@@ -28,6 +29,21 @@ class DisplacedCallersTest {
 
     assertThat(isMarkedAfter(290, edges)).isTrue();
     assertThat(isMarkedAfter(20, edges)).isFalse();
+  }
+
+  @Test
+  void aSiteIsSilent_nobodyIsDisplaced() {
+    map.addNodes(edge("s1"));
+
+    assertThat(isMarkedAfter(60, edges)).isFalse();
+  }
+
+  private static NodeInfo store(String region) {
+    return NodeInfo.newBuilder()
+        .setId(region + "-store")
+        .setRegion(region)
+        .addRoles(Role.STORE)
+        .build();
   }
 
   private boolean isMarkedAfter(int seconds, List<NodeInfo> reporting) {
