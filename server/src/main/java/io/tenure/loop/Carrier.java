@@ -68,7 +68,8 @@ final class Carrier {
   private boolean isClockStale;
   private Worker worker;
 
-  final LoopPool.Account account = new LoopPool.Account(clock.get());
+  /** The thread changes it, under the pool's lock. */
+  final Occupancy occupancy = new Occupancy(clock.get());
 
   Carrier(LoopPool pool, String name) {
     this.pool = pool;
@@ -212,19 +213,22 @@ final class Carrier {
     }
   }
 
-  private boolean mayDelayTasks() {
+  private boolean servesClients() {
     for (int i = firstWithSockets; i < loops.length; i++) {
-      if (!loops[i].poller.mayDelayTasks()) {
-        return false;
+      if (loops[i].poller.servesClients()) {
+        return true;
       }
     }
-    return watcher != null;
+    return false;
   }
 
   private long patienceNanos() {
+    boolean servesClients = servesClients();
     long leastNanos = Long.MAX_VALUE;
     for (int i = firstWithSockets; i < loops.length; i++) {
-      leastNanos = Math.min(leastNanos, loops[i].poller.patienceNanos());
+      if (loops[i].poller.servesClients() == servesClients) {
+        leastNanos = Math.min(leastNanos, loops[i].poller.patienceNanos());
+      }
     }
     return leastNanos;
   }
@@ -242,7 +246,7 @@ final class Carrier {
   }
 
   private void park(long nowNanos, long pollNanos) {
-    long slackNanos = mayDelayTasks() ? pace.taskWaitNanos() : 0;
+    long slackNanos = servesClients() ? pace.taskWaitNanos() : 0;
     undisturbedFromNanos = pollNanos - slackNanos;
     state.set(PARKED);
     // Whoever adds work from here on sees the state; what was added before is seen here.
@@ -284,11 +288,11 @@ final class Carrier {
       if (!isGuest || loop.poller.takeReadiness()) {
         // To its watcher, a whole poller was one event.
         events += isGuest ? loop.poller.pollNow() - 1 : 0;
-        loop.usedNanos += loop.poller.servedNanos();
+        loop.load.usedNanos += loop.poller.servedNanos();
         if (loop.hasTasks()) {
           long polledNanos = readClock();
           loop.endPass();
-          loop.usedNanos += readClock() - polledNanos;
+          loop.load.usedNanos += readClock() - polledNanos;
         }
       }
     }
@@ -342,7 +346,7 @@ final class Carrier {
     running.setRelease(loop);
     loop.runSome(this, begunNanos + Math.max(TURN_NANOS, TURN_PER_POLL * pollNanos));
     long tookNanos = readClock() - begunNanos;
-    loop.usedNanos += tookNanos;
+    loop.load.usedNanos += tookNanos;
     if (running.getAndSet(null) == null) {
       pool.awaitChange();
       return false;
