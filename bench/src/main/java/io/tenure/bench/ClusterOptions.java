@@ -97,14 +97,14 @@ final class ClusterOptions {
     Map<URI, Integer> siteMillis = new HashMap<>();
     for (JsonNode entry : json.path("nodes")) {
       Cluster.Node node = node(entry);
-      if (entry.has("site")) {
-        addEdge(sitesByRegion, entry.get("site").required("nearest").asString() + "=" + node.url());
-        siteMillis.put(node.url(), entry.get("site").required("rtt").asInt());
-        continue;
-      }
-      regions.add(node.region());
+      JsonNode site = entry.path("site");
+      String beside = site.isMissingNode() ? node.region() : site.required("nearest").asString();
+      regions.add(beside);
       if (node.roles().contains("edge")) {
-        addEdge(urls, node.region() + "=" + node.url());
+        addEdge(site.isMissingNode() ? urls : sitesByRegion, beside + "=" + node.url());
+      }
+      if (!site.isMissingNode()) {
+        siteMillis.put(node.url(), site.required("rtt").asInt());
       }
     }
     // A region that has sites gets all its clients through them.

@@ -101,7 +101,8 @@ public final class Layout {
       distances.put(List.of(distance.getToRegion(), distance.getFromRegion()), millis);
     }
     nodesByRegion.forEach(
-        (place, there) -> (areOnlyEdges(there) && !hasOpenShardIn(place) ? sites : regions).add(place));
+        (place, there) ->
+            (areOnlyEdges(there) && !hasOpenShardIn(place) ? sites : regions).add(place));
     map.getSitesList().stream().filter(site -> isSite(site.getName())).forEach(this::locate);
   }
 
@@ -168,7 +169,8 @@ public final class Layout {
 
   /**
    * A node's {@code --region} names its place. A place whose nodes are all edges and nothing else
-   * is a <em>site</em>, unless it is still the home of a shard. It holds no data, so only its own edges care where it is.
+   * is a <em>site</em>, unless it is still the home of a shard. It holds no data, so only its own
+   * edges care where it is.
    */
   public boolean isSite(String place) {
     return sites.contains(place);

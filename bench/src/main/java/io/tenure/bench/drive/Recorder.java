@@ -73,11 +73,11 @@ final class Recorder implements Call.Owner {
     tally.timeline().answered(call.dueNanos - startNanos, nowNanos - startNanos);
     count(Count.ANSWERED_IN_TIME, nowNanos);
     Geography geography = plan.geography();
-    long floorNanos =
+    long fromRegionNanos =
         request.write()
             ? geography.writeFloorNanos(request.region(), home(request.object()))
             : geography.readFloorNanos(request.region(), home(request.object()));
-    floorNanos += MILLISECONDS.toNanos(call.siteMillis);
+    long floorNanos = fromRegionNanos + MILLISECONDS.toNanos(call.siteMillis);
     long waitNanos = nowNanos - call.dueNanos;
     tallyAt(call.dueNanos).waited(Kind.of(request.write(), cold), waitNanos, floorNanos);
     if (request.write() && !cold) {

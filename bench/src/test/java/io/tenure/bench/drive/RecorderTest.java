@@ -61,6 +61,16 @@ class RecorderTest {
   }
 
   @Test
+  void requestThroughASite_hasThatDistanceInItsFloor() {
+    Call call = write(Target.ACTIVE, 3000);
+    call.siteMillis = 20;
+    recorder.answered(call, 7);
+
+    assertThat(tally.excess(Kind.WARM_WRITE).percentileMillis(100))
+        .isCloseTo(100 - 30 - 20, withinPercentage(1));
+  }
+
+  @Test
   void requestDueInTheWarmUp_isLeftOut() {
     recorder.answered(write(Target.ACTIVE, 1999), 7);
 

@@ -136,7 +136,7 @@ final class TortureCommand implements Callable<Integer> {
 
   Run plan(long seed) {
     List<Layout> layouts =
-        Stream.of(Layout.values())
+        Stream.of(Layout.COMBINED, Layout.SEPARATED, Layout.SPARE)
             .filter(each -> faults == null || faults.stream().allMatch(one -> one.suits(each)))
             .toList();
     Layout chosen = layout != null ? layout : layouts.get(Math.floorMod(seed - 1, layouts.size()));

@@ -27,6 +27,10 @@ import tools.jackson.databind.JsonNode;
 public final class Cluster implements AutoCloseable {
   public static final List<String> REGIONS = List.of("a", "b", "c");
 
+  /** The sites sa, sb and sc are 2, 20 and 40 ms from their regions, if the layout has them. */
+  private static final String ROUND_TRIPS_OF_SITES =
+      "sa-a=2,sa-b=32,sa-c=82,sb-a=50,sb-b=20,sb-c=170,sc-a=120,sc-b=190,sc-c=40";
+
   /** The settings that decide how often the rare paths run. */
   public record Tuning(
       long checkpointBytes, Duration idleRelease, Duration keyWindow, Duration repairAfter) {}
@@ -63,6 +67,11 @@ public final class Cluster implements AutoCloseable {
         String id =
             roles.size() > 1 ? region + "-all" : region + "-" + roles.getFirst() + "-" + ordinal;
         create(id, region, roles);
+      }
+    }
+    if (layout == Layout.SITES) {
+      for (String site : List.of("sa", "sb", "sc")) {
+        create(site + "-edge", site, List.of(Role.EDGE));
       }
     }
     addFlags(sharedFlags(tuning));
@@ -116,7 +125,7 @@ public final class Cluster implements AutoCloseable {
         "--app=examples/mill/target/mill.jar",
         "--initial-stores=" + with(Role.STORE).size(),
         "--partitions=3",
-        "--rtt=a-b=30,a-c=80,b-c=150",
+        "--rtt=a-b=30,a-c=80,b-c=150," + ROUND_TRIPS_OF_SITES,
         "--checkpoint-bytes=" + tuning.checkpointBytes(),
         "--idle-release=" + tuning.idleRelease().toSeconds() + "s",
         "--key-window=" + tuning.keyWindow().toSeconds() + "s",

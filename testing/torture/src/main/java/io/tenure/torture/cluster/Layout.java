@@ -16,11 +16,17 @@ public enum Layout {
   /** An edge, two hosts, a store and a coordinator. */
   SEPARATED,
   /** The same with a second store, so that a lost one can be replaced. */
-  SPARE;
+  SPARE,
+  /** As {@link #COMBINED}, with a site beside each region. Only {@code --layout} chooses it. */
+  SITES;
+
+  public boolean hasRolesApart() {
+    return this == SEPARATED || this == SPARE;
+  }
 
   List<List<Role>> processes() {
     return switch (this) {
-      case COMBINED -> List.of(List.of(Role.values()));
+      case COMBINED, SITES -> List.of(List.of(Role.values()));
       case SEPARATED -> Stream.of(EDGE, HOST, HOST, STORE, COORDINATOR).map(List::of).toList();
       case SPARE -> Stream.of(EDGE, HOST, HOST, STORE, STORE, COORDINATOR).map(List::of).toList();
     };

@@ -50,7 +50,7 @@ public enum Fault {
   public boolean suits(Layout layout) {
     return switch (this) {
       case HOST_WITHOUT_STORES, HOST_WITHOUT_EDGES, NO_DETOUR_TO_STORES, NO_DETOUR_TO_EDGES ->
-          layout != Layout.COMBINED;
+          layout.hasRolesApart();
       case LOSE_STORE -> layout == Layout.SPARE;
       default -> true;
     };
