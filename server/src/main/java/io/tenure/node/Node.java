@@ -85,6 +85,7 @@ final class Node implements NodeControls {
 
   Node(NodeOptions options, boolean ownsProcess) {
     this.options = options;
+    HeapSizer.start(heap, () -> edge.map(EdgeRole::refusedCalls).orElse(0L));
     if (options.id == null) {
       options.id = DataFolder.idIn(options.data).orElseGet(() -> NodeIds.madeUp(options));
     }
@@ -144,7 +145,6 @@ final class Node implements NodeControls {
 
   /** The result comes only if the cluster refuses this node, and is the reason. */
   CompletableFuture<String> start() {
-    HeapSizer.start(heap, () -> edge.map(EdgeRole::refusedCalls).orElse(0L));
     new JvmMemoryMetrics().bindTo(meters);
     new ProcessorMetrics().bindTo(meters);
     wiring.transport.tally.bindTo(meters);
@@ -192,7 +192,7 @@ final class Node implements NodeControls {
       returningLoad =
           Optional.of(wiring.start(address, NettyLoop.of(sockets.links), ReturningLoad::new));
     }
-    warmUp.start(this::areReplicasStarting, this::callsSoFar);
+    warmUp.start(() -> areReplicasStarting() && !WarmUp.hasCoresToSpare(), this::callsSoFar);
     log.info("{} runs in region {} as {}", options.id, options.region, wiring.self.getRolesList());
     // A removed edge may still have clients. A twin must not say another word.
     return refusal
