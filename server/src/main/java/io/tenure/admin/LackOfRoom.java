@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Warns of a loss that the survivors could not carry, before it happens. It compares the cores that
@@ -60,7 +61,8 @@ final class LackOfRoom {
             .filter(node -> node.getRolesList().contains(Role.EDGE))
             .map(NodeInfo::getId)
             .toList();
-    for (String region : layout.regions()) {
+    for (String region :
+        Stream.concat(layout.regions().stream(), layout.sites().stream()).toList()) {
       shortage(region, "hosts", crewsByHome.getOrDefault(region, Set.of()))
           .or(() -> shortage(region, "edges", edges))
           .ifPresent(warnings::add);

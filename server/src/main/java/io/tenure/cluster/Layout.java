@@ -25,8 +25,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -58,8 +58,8 @@ public final class Layout {
   private final Map<Integer, Crew> crews = new ConcurrentHashMap<>();
   private final Map<GroupFromRegion, List<String>> replicaOrders = new ConcurrentHashMap<>();
   private final NavigableMap<String, List<NodeInfo>> nodesByRegion = new TreeMap<>();
-  private final SortedSet<String> regions = new TreeSet<>();
-  private final SortedSet<String> sites = new TreeSet<>();
+  private final NavigableSet<String> regions = new TreeSet<>();
+  private final NavigableSet<String> sites = new TreeSet<>();
   private final Map<String, List<String>> regionsNearSites = new HashMap<>();
   private final Map<String, String> servingRegions = new HashMap<>();
   private final Map<String, Integer> siteNodeCounts = new HashMap<>();
@@ -159,12 +159,12 @@ public final class Layout {
   }
 
   /** The places that have more than edges. */
-  public SortedSet<String> regions() {
-    return Collections.unmodifiableSortedSet(regions);
+  public NavigableSet<String> regions() {
+    return Collections.unmodifiableNavigableSet(regions);
   }
 
-  public SortedSet<String> sites() {
-    return Collections.unmodifiableSortedSet(sites);
+  public NavigableSet<String> sites() {
+    return Collections.unmodifiableNavigableSet(sites);
   }
 
   /**
