@@ -33,7 +33,12 @@ Only the last was built. An edge may lie about its order, and gains nothing by t
 
 The least of twelve samples counts, because queues only lengthen a round trip. That makes a correction quick and a retreat slow, which is the safe way round, since objects follow.
 
-A region with hosts and no store stays a region, and its distances are still measured once. Distances between regions are never measured again, so that noise moves no replica.
+## Between regions
+
+A region that was slow when it was first measured had the same fault, and its neighbours' shards then kept their replicas in further regions for good. Now two nodes of each region measure again every ten seconds.
+The map takes a new distance only if it is shorter by a tenth and 2 ms. So noise moves no replica, and since no distance ever grows, the map comes to rest. `RegionDistancesTest` shows the wrong placement first, and then the corrected one.
+
+A route between regions that becomes longer for good is still not noticed. Taking longer distances would let one bad hour move replicas, and lengthen every failure timer.
 
 ## Gateways
 

@@ -37,9 +37,6 @@ final class SiteSurvey {
   /** A new site waits so long for regions that do not answer, and then puts them last. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
-  /** A region passes another only if it is nearer by this much, and by a tenth besides. */
-  private static final long MARGIN_NANOS = Duration.ofMillis(2).toNanos();
-
   private static final class Region {
     final Queue<Long> sampleNanos = new ArrayDeque<>();
     long dueNanos;
@@ -165,7 +162,8 @@ final class SiteSurvey {
   private boolean isClearlyNearer(String one, String other) {
     return isMeasured(one)
         && isMeasured(other)
-        && leastNanosTo(one) + leastNanosTo(one) / 10 + MARGIN_NANOS < leastNanosTo(other);
+        && RoundTrips.isClearlyShorter(
+            Duration.ofNanos(leastNanosTo(one)), Duration.ofNanos(leastNanosTo(other)));
   }
 
   private boolean isMeasured(String region) {

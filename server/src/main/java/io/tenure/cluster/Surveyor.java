@@ -6,6 +6,7 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Distance;
 import io.tenure.wire.Echo;
 import io.tenure.wire.NodeInfo;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,8 @@ import java.util.TreeMap;
 
 /**
  * Measures the round trips from this node's region that the map does not have yet. Until the
- * cluster is laid out, it also tries to better those that the map has.
+ * cluster is laid out, it also tries to better those that the map has. Afterwards two nodes of each
+ * region go on measuring now and then, and report a round trip that is clearly shorter.
  *
  * <p>Either end can falsify a measurement. So edges and hosts take part only in a region that has
  * no {@linkplain Layout#isTrusted trusted} node. Sites have a {@link SiteSurvey} instead.
@@ -24,13 +26,17 @@ final class Surveyor {
 
   private static final int SURVEYORS_PER_REGION = 2;
 
+  private static final long RECHECK_NANOS = Duration.ofSeconds(10).toNanos();
+
   private record Samples(int count, long leastNanos, boolean areVerified) {}
 
   private final Context context;
   private final Map<String, Samples> byRegion = new TreeMap<>();
+  private long recheckedNanos;
 
   Surveyor(Context context) {
     this.context = context;
+    this.recheckedNanos = context.nanoTime();
   }
 
   void tick() {
@@ -39,6 +45,29 @@ final class Surveyor {
       if (isWanted(region) && !isMeasured(region) && isOurTurn(layout)) {
         List<NodeInfo> there = surveyorsIn(region, layout);
         send(Address.member(there.get(context.random().nextInt(there.size())).getId()));
+      }
+    }
+    if (context.nanoTime() - recheckedNanos >= RECHECK_NANOS) {
+      recheckedNanos = context.nanoTime();
+      recheck(layout);
+    }
+  }
+
+  /** It is always between the same nodes, so that it opens few links. */
+  private void recheck(Layout layout) {
+    String here = context.self().getRegion();
+    int place =
+        surveyorsIn(here, layout).stream()
+            .map(NodeInfo::getId)
+            .toList()
+            .indexOf(context.self().getId());
+    if (place < 0 || place >= SURVEYORS_PER_REGION || layout.isSite(here)) {
+      return;
+    }
+    for (String region : layout.regions()) {
+      if (!isWanted(region) && RoundTrips.isClearlyShorter(0, mappedMillis(region))) {
+        List<NodeInfo> there = surveyorsIn(region, layout);
+        send(Address.member(there.get(place % there.size()).getId()));
       }
     }
   }
@@ -81,7 +110,7 @@ final class Surveyor {
                 ? fresh
                 : new Samples(
                     old.count() + 1, Math.min(old.leastNanos(), fresh.leastNanos()), isVerified));
-    if (isWanted(region) && !isMeasured(region)) {
+    if (!context.layout().isSite(region) && !isMeasured(region)) {
       send(from);
     }
   }
@@ -91,7 +120,13 @@ final class Surveyor {
     byRegion.forEach(
         (region, samples) -> {
           int millis = (int) NANOSECONDS.toMillis(samples.leastNanos());
-          if (isWanted(region) && isMeasured(region) && millis < mappedMillis(region)) {
+          int mapped = mappedMillis(region);
+          boolean isNews =
+              isWanted(region)
+                  ? millis < mapped
+                  : mapped != Layout.UNKNOWN_DISTANCE
+                      && RoundTrips.isClearlyShorter(millis, mapped);
+          if (isNews && isMeasured(region)) {
             findings.add(
                 Distance.newBuilder()
                     .setFromRegion(context.self().getRegion())

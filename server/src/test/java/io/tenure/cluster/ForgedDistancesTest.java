@@ -85,6 +85,23 @@ class ForgedDistancesTest {
   }
 
   @Test
+  void inALaterReport_onlyAStoresClearlyShorterDistanceCounts() {
+    map.addNodes(STORE_B);
+    report(STORE_B, List.of(fromBToA(100)));
+
+    report(EDGE_B, List.of(fromBToA(1)));
+    report(STORE_B, List.of(fromBToA(90)));
+    report(STORE_B, List.of(fromBToA(300)));
+    map.removeNodes(map.getNodesCount() - 1);
+    report(EDGE_B, List.of(fromBToA(1)));
+    assertThat(layout().roundTripMillis("a", "b")).isEqualTo(100);
+
+    map.addNodes(STORE_B);
+    report(STORE_B, List.of(fromBToA(30)));
+    assertThat(layout().roundTripMillis("a", "b")).isEqualTo(30);
+  }
+
+  @Test
   void inAReportFromASite_noDistanceCountsAtAll() {
     NodeInfo site = node("s-edge", Role.EDGE);
     map.addNodes(site);

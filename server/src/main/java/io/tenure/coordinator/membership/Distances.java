@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
 import io.tenure.cluster.Layout;
+import io.tenure.cluster.RoundTrips;
 import io.tenure.coordinator.Policy;
 import io.tenure.coordinator.placement.Seats;
 import io.tenure.wire.ClusterMap;
@@ -21,7 +22,9 @@ import java.util.function.Predicate;
 /**
  * Keeps the round trips between regions in the map. The first to be measured are between the seeds,
  * while every other node is calling on them, and may be mostly queueing. So until the cluster is
- * laid out a shorter one replaces a longer. After that they stay, so that noise moves no replica.
+ * laid out a shorter one replaces a longer. After that only a clearly shorter one does, so that
+ * noise moves no replica. Queues only lengthen a round trip, so the shorter is the truer. None ever
+ * grows, so the map comes to rest.
  *
  * <p>An edge or a host may have been broken into, and say anything. A distance that rests on such a
  * node counts only while one of its two regions has neither a store nor a coordinator. {@link
@@ -72,6 +75,10 @@ public final class Distances {
           isInDoubt |= isVerified;
         } else if (counts.test(found) && !isLaidOut && millis < mapped.getRoundTripMillis()) {
           isInDoubt |= isVerified && millis < mapped.getRoundTripMillis() - Seats.TOLERANCE_MILLIS;
+          mapped.setRoundTripMillis(millis).setIsUnverified(!isVerified);
+        } else if (counts.test(found)
+            && (isVerified || mapped.getIsUnverified())
+            && RoundTrips.isClearlyShorter(millis, mapped.getRoundTripMillis())) {
           mapped.setRoundTripMillis(millis).setIsUnverified(!isVerified);
         }
       }
