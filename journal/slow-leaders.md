@@ -26,7 +26,9 @@ The figures are the longest wait in `checks/defects/stress/slow-store-keeps-the-
 | Late ticks count, the leader decides as an answer comes, the word to stand travels behind the last entries, and probation is the node's | 5.2 s | Asking the peers still took the slow node 1.3 s |
 | A busy leader asks all the time | 3.5 s | |
 
-Comparing medians moved the lead when all three machines were equally slow, by chance and because the leader meets a load first. So a peer reports its worst errand, and the leader must have been late for a second.
+Comparing medians moved the lead when all three machines were equally slow, by chance and because the leader meets a load first. So a peer reports its worst errand.
+
+That form, which judged by one moment after a second of lateness, still moved leads for no good reason: dozens of times in one run of the suite on a crowded machine, mostly the map's just after a cold start, and three terms began in a run of `peak` on five nearly full cores. So the difference must now last, and the wait for the machine counts for at most 50 ms, since work that only a leader has can fill that loop.
 
 A first form of probation ended once the node was four times quicker than at its worst. A throttled follower passes that, so it is now held to its heir's time.
 

@@ -57,7 +57,12 @@ public final class Engine implements AutoCloseable {
     this.checkpointer = new Checkpointer(this);
     this.transfers = new CheckpointTransfers(this);
     this.spareSpace = new SpareSpace(context.folder(), this::nanoTime, this::tryToCheckpointEarly);
-    this.errands = new Errands(context.loop(), this::runErrand, new SecureRandom());
+    this.errands =
+        new Errands(
+            context.loop(),
+            then -> log.sync(0, () -> execute(then)),
+            then -> context.runner().execute(() -> execute(then)),
+            new SecureRandom());
     LogMemory memory = context.shared().memory();
     this.proposals = new Proposals(pump::flushSoon, this::nanoTime, peerClocks, memory.proposed());
     this.intake = new Intake(this, memory.received());
@@ -125,10 +130,6 @@ public final class Engine implements AutoCloseable {
     spareSpace.tick(applier.table());
     checkpointer.beginIfDue();
     context.shared().probation().tick(errands::worstNanos, nowNanos);
-  }
-
-  private void runErrand(Runnable then) {
-    context.runner().execute(() -> execute(() -> log.sync(0, () -> execute(then))));
   }
 
   /** The last entry that each peer has saved, for those that saved any since the last call. */

@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Measures how promptly a replica gets work done. An <em>errand</em> goes the way of a commit, from
- * a timer through the machine's loop and a sync of the log, but it has nothing to do there and
+ * a timer through a sync of the log and the machine's loop, but it has nothing to do there and
  * passes the group's backlog. So it is quick on a node that is only overloaded, and slow on one
  * that is short of CPU, is paused again and again, or waits for its disk.
  *
@@ -34,22 +34,28 @@ final class Errands {
   private static final long JUDGED_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int FEWEST = 3;
 
+  /** The wait for a machine counts for no more, since a leader's own work may be what fills it. */
+  private static final long MOST_FOR_MACHINE_NANOS = Duration.ofMillis(50).toNanos();
+
   private record Ended(long atNanos, long tookNanos) {}
 
   private final Loop loop;
-  private final Consumer<Runnable> errand;
+  private final Consumer<Runnable> toDisk;
+  private final Consumer<Runnable> toMachine;
   private final RandomGenerator random;
   private final ArrayDeque<Ended> latest = new ArrayDeque<>();
   private boolean isRunning;
   private long dueNanos;
+  private boolean isAtMachine;
+  private long syncedNanos;
   private long wantedUntilNanos;
 
-  /**
-   * @param errand runs one, and then has the loop run the action
-   */
-  Errands(Loop loop, Consumer<Runnable> errand, RandomGenerator random) {
+  /** Each of the two ways ends with the loop running the action that it is given. */
+  Errands(
+      Loop loop, Consumer<Runnable> toDisk, Consumer<Runnable> toMachine, RandomGenerator random) {
     this.loop = loop;
-    this.errand = errand;
+    this.toDisk = toDisk;
+    this.toMachine = toMachine;
     this.random = random;
   }
 
@@ -87,8 +93,8 @@ final class Errands {
     keepRunning();
     long nowNanos = loop.nanoTime();
     List<Long> judged = new ArrayList<>();
-    if (isSlowAtAll(nowNanos - dueNanos)) {
-      judged.add(nowNanos - dueNanos); // It is still under way, and has taken this long so far.
+    if (isSlowAtAll(takenBy(nowNanos))) {
+      judged.add(takenBy(nowNanos)); // It is still under way.
     }
     for (Ended errand : latest.reversed()) {
       if (judged.size() < FEWEST || nowNanos - errand.atNanos < JUDGED_NANOS) {
@@ -102,12 +108,25 @@ final class Errands {
   private void beginWithin(long longestPauseNanos) {
     long pauseNanos = random.nextLong(longestPauseNanos);
     dueNanos = loop.nanoTime() + pauseNanos;
-    loop.after(pauseNanos, () -> errand.accept(this::ended));
+    isAtMachine = false;
+    loop.after(pauseNanos, () -> toDisk.accept(this::synced));
+  }
+
+  private void synced() {
+    isAtMachine = true;
+    syncedNanos = loop.nanoTime();
+    toMachine.accept(this::ended);
+  }
+
+  private long takenBy(long nowNanos) {
+    return isAtMachine
+        ? syncedNanos - dueNanos + Math.min(nowNanos - syncedNanos, MOST_FOR_MACHINE_NANOS)
+        : nowNanos - dueNanos;
   }
 
   private void ended() {
     long nowNanos = loop.nanoTime();
-    long tookNanos = nowNanos - dueNanos;
+    long tookNanos = takenBy(nowNanos);
     latest.add(new Ended(nowNanos, tookNanos));
     while (latest.size() > FEWEST && nowNanos - latest.getFirst().atNanos >= JUDGED_NANOS) {
       latest.remove();

@@ -1,6 +1,7 @@
 package io.tenure.raft;
 
 import static java.util.Comparator.comparingInt;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tenure.raft.election.CheckQuorum;
 import io.tenure.raft.election.OrderlyStop;
@@ -53,6 +54,7 @@ final class LeaderDuties {
 
   private final PeerAnswers peers;
   private final LeadersLag lag;
+  private final SlowSpell slowSpell;
   private final CheckQuorum checkQuorum;
   private final SilentVoters silence;
   private final long shrinkAfterNanos;
@@ -60,7 +62,6 @@ final class LeaderDuties {
   private final LearnerReplication learners;
   private long idleUntilNanos;
   private long stuckSinceNanos;
-  private long slowUntriedFromNanos;
 
   /** Who could take over from it, best first. Empty unless it is behind, and free to hand over. */
   private List<ReplicaId> relievers = List.of();
@@ -81,6 +82,7 @@ final class LeaderDuties {
     this.electedAtIndex = engine.raft.log().end().index();
     this.peers = new PeerAnswers(self, term, engine.lastApplied(), nowNanos);
     this.lag = new LeadersLag(electedAtIndex, nowNanos);
+    this.slowSpell = new SlowSpell(nowNanos);
     this.checkQuorum = new CheckQuorum(self.node(), engine.electionNanos, nowNanos);
     this.silence = new SilentVoters(nowNanos);
     this.shrinkAfterNanos = engine.context.shared().settings().shrinkAfter().toNanos();
@@ -88,7 +90,6 @@ final class LeaderDuties {
     this.learners = new LearnerReplication(engine);
     idleUntilNanos = nowNanos;
     stuckSinceNanos = nowNanos;
-    slowUntriedFromNanos = nowNanos;
     beforeStopNanos = nowNanos;
   }
 
@@ -171,15 +172,16 @@ final class LeaderDuties {
       if (isReplaying) {
         makeWayForQuicker(placement, own, nowNanos);
       } else if (!voters.isEmpty() && aim == null) {
-        if (lag.hasLongBeenBehind()) {
+        if (lag.isBehind()) {
           relievers = placement.wantedVoters().stream().filter(voters::contains).toList();
-          makeWayIfSlow(nowNanos);
         }
         if (nowNanos - idleUntilNanos >= 0) {
           improve(placement, voters, asMapped, nowNanos);
         }
       }
     }
+
+    makeWayIfSlow(nowNanos);
 
     Set<String> toProbe = new LinkedHashSet<>(nodesOf(betters(placement)));
     boolean missesAVoter =
@@ -251,18 +253,20 @@ final class LeaderDuties {
    * far slower than the heir at the same small work.
    */
   private void makeWayIfSlow(long nowNanos) {
-    if (relievers.isEmpty() || engine.term() != term || nowNanos - slowUntriedFromNanos < 0) {
-      return;
-    }
-    long errandNanos = engine.errands.usualNanos();
-    Optional<ReplicaId> heir = peers.firstFarQuicker(errandNanos, relievers, nowNanos);
-    if (heir.isPresent() && handOver(heir.get(), "it is too slow to keep up", nowNanos)) {
-      engine
-          .context
-          .shared()
-          .probation()
-          .begin(errandNanos, peers.errandNanosOf(heir.get()), nowNanos);
-      slowUntriedFromNanos = nowNanos + 2 * engine.electionNanos;
+    boolean isFree = !relievers.isEmpty() && engine.raft.leads() && engine.term() == term;
+    long errandNanos = isFree ? engine.errands.usualNanos() : 0;
+    ReplicaId heir = peers.firstFarQuicker(errandNanos, relievers, nowNanos).orElse(null);
+    if (heir == null) {
+      slowSpell.end(nowNanos);
+    } else if (slowSpell.extend(errandNanos, nowNanos)) {
+      long heirsNanos = peers.errandNanosOf(heir);
+      String why =
+          "it is too slow to keep up: its errands take %d ms, and that one's %d"
+              .formatted(NANOSECONDS.toMillis(errandNanos), NANOSECONDS.toMillis(heirsNanos));
+      if (handOver(heir, why, nowNanos)) {
+        engine.context.shared().probation().begin(errandNanos, heirsNanos, nowNanos);
+        slowSpell.end(nowNanos);
+      }
     }
   }
 

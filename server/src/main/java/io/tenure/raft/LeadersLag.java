@@ -10,14 +10,10 @@ final class LeadersLag {
   /** A leader that barely copes is late only now and then. */
   private static final long FORGOTTEN_AFTER_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** A load that is too much for any replica has shown in the followers' errands by then. */
-  private static final long LONG_NANOS = Duration.ofSeconds(1).toNanos();
-
   private static final int BUSY_ENTRIES_PER_TICK = 10;
 
   private long tickedNanos;
   private long lastIndexAtTick;
-  private long behindSinceNanos;
   private long behindUntilNanos;
   private boolean isBusy;
 
@@ -35,7 +31,6 @@ final class LeadersLag {
   void tick(long lastIndex, long appliedIndex, long messageWaitNanos, long nowNanos) {
     boolean isTickLate = nowNanos - tickedNanos >= 5 * LATE_NANOS / 2;
     if (isTickLate || appliedIndex < lastIndexAtTick || messageWaitNanos >= LATE_NANOS) {
-      behindSinceNanos = isBehind() ? behindSinceNanos : tickedNanos;
       behindUntilNanos = nowNanos + FORGOTTEN_AFTER_NANOS;
     }
     isBusy = lastIndex - lastIndexAtTick >= BUSY_ENTRIES_PER_TICK;
@@ -51,12 +46,8 @@ final class LeadersLag {
     return isBusy || isBehind();
   }
 
-  boolean hasLongBeenBehind() {
-    return isBehind() && tickedNanos - behindSinceNanos >= LONG_NANOS;
-  }
-
   /** As of the last tick. */
-  private boolean isBehind() {
+  boolean isBehind() {
     return tickedNanos - behindUntilNanos < 0;
   }
 }

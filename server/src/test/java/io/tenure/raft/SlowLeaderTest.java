@@ -61,11 +61,23 @@ class SlowLeaderTest extends GroupTestBase {
         .isGreaterThan(500);
   }
 
+  @Test
+  void theLeadersMachineIsVeryBusyForAFewSeconds_asAfterAColdStart_nothingMoves() {
+    keepProposing(1);
+    assertLeadStaysWith("a", Duration.ofSeconds(1));
+    var isSlow = new AtomicBoolean(true);
+    clients.after(Duration.ofMillis(2500).toNanos(), () -> isSlow.set(false));
+
+    occupy(group.notebook("a").parts.loop(), isSlow);
+
+    assertLeadStaysWith("a", Duration.ofSeconds(5));
+  }
+
   private static void occupy(Loop machine, AtomicBoolean isSlow) {
     machine.execute(
         () -> {
           if (isSlow.get()) {
-            LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+            LockSupport.parkNanos(Duration.ofMillis(300).toNanos());
             occupy(machine, isSlow);
           }
         });
