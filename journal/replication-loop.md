@@ -22,6 +22,7 @@ At the full rate of `peak`, with JRaft, the links took 10.6 µs of a request, th
 ## What it gains
 
 At the full rate, with the first five changes, the links' thread took 12.5 µs of a request, against 15.0 for the links and Raft with JRaft. Both are single profiles, and others changed the calls on the links in between.
+At a quarter of the rate, the last four changes took it from 19.2 to 17.2 µs in 120, while the serving loops had 64.5 and 63.1. Those too are single profiles, of trees that differ in other ways.
 
 The changes were not timed one by one. The machine was shared with other work throughout, and its totals wandered by more than most of them gain.
 

@@ -24,7 +24,8 @@ The figures are the longest wait in `checks/defects/stress/slow-store-keeps-the-
 | Errands begin once commits take 400 ms | 6 s; 3.5 s | Commits reached that only now and then, so it took 3.6 s to notice |
 | The same from 200 ms | 10 s | The node's loop ran once in 1.4 s. Every answer was stale by the next tick, and the hand-over timed out before the leader had read its heir's acknowledgement. Another group meanwhile went back to the slow node |
 | Late ticks count, the leader decides as an answer comes, the word to stand travels behind the last entries, and probation is the node's | 5.2 s | Asking the peers still took the slow node 1.3 s |
-| A busy leader asks all the time | 3.5 s | |
+| A busy leader asks all the time | 3.5 s | It also moved leads that should have stayed: see below |
+| The difference must last | 3.6 s | |
 
 Comparing medians moved the lead when all three machines were equally slow, by chance and because the leader meets a load first. So a peer reports its worst errand.
 
