@@ -265,7 +265,8 @@ public final class Activation extends Resident
 
   /** Whether the host's jars have been replaced since this activation first used them. */
   public boolean hasOutdatedType() {
-    return type != null && !type.code.equals(typeIn(tenancy.shared.fence().present()));
+        CodeVersion present = tenancy.shared.fence().present();
+    return type != null && !present.equals(version) && !type.code.equals(typeIn(present));
   }
 
   private ObjectType typeIn(CodeVersion code) {

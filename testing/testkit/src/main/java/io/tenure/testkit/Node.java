@@ -93,6 +93,14 @@ public final class Node {
     process = Program.start(log(), command).handle();
   }
 
+  /** As {@link #restart}, but through a program that becomes the command that follows it. */
+  public void restartUnder(List<String> launcher) {
+    requireDead();
+    var command = new ArrayList<>(launcher);
+    command.addAll(command());
+    process = Program.start(log(), command).handle();
+  }
+
   /** As {@link #restart}, but with further flags for the node. */
   public Program restartWith(String... flags) {
     requireDead();
