@@ -100,7 +100,8 @@ public record Arguments(
   }
 
   /** Whoever reads arguments needs the same limits, or would take sound ones for malformed. */
-  public ReusedParser parser() {
+  public static ReusedParser parserOf(ByteString json) {
+
     var text = new ByteSpan(ArgumentText.withoutByteOrderMark(json));
     return ReusedParser.of(text.array(), text.start(), text.end());
   }

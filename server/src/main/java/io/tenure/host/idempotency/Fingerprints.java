@@ -1,5 +1,6 @@
 package io.tenure.host.idempotency;
 
+import com.google.protobuf.ByteString;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.api.spi.ReusedParser;
 import io.tenure.payload.WebCalls;
@@ -46,11 +47,11 @@ public final class Fingerprints {
       // A client can work out the keys of an object's calls, and must not share their answers.
       method = Hashes.mix(method * 31 + Hashes.of(call.getOrigin().getObject()));
     }
-    return of(method, new Arguments(call.getArguments(), call.getFromQuery()), false);
+    return of(method, call.getArguments(), false);
   }
 
   public static long unorderedOf(ObjectCall call) {
-    return of(Hashes.of(call.method()), new Arguments(call.markedArguments(), false), true);
+    return of(Hashes.of(call.method()), call.markedArguments(), true);
   }
 
   /** Whether the record was made for this very call. */
@@ -75,7 +76,7 @@ public final class Fingerprints {
     Call call = request.call;
     boolean isExact = ExactQuery.namesEveryString(call.getStringArgumentsList());
     long sum = EMPTY_OBJECT;
-    ReusedParser parser = new Arguments(call.getArguments(), /* fromQuery= */ true).parser();
+    ReusedParser parser = Arguments.parserOf(call.getArguments());
     try {
       parser.nextToken();
       for (String name = parser.nextName(); name != null; name = parser.nextName()) {
@@ -123,8 +124,8 @@ public final class Fingerprints {
     return fingerprint != 0 && fingerprint == call.getOrigin().getUnorderedFingerprint();
   }
 
-  private static long of(long method, Arguments json, boolean hasMarks) {
-    ReusedParser parser = json.parser();
+  private static long of(long method, ByteString json, boolean hasMarks) {
+    ReusedParser parser = Arguments.parserOf(json);
     try {
       long arguments = parser.nextToken() == null ? EMPTY_OBJECT : ofValue(parser, hasMarks);
       return parser.nextToken() == null ? Hashes.mix(method + arguments) : method;

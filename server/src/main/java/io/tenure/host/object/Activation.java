@@ -1,9 +1,5 @@
 package io.tenure.host.object;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.alarms.AlarmOwner;
 import io.tenure.host.calls.CallingObject;
@@ -19,7 +15,6 @@ import io.tenure.host.rooms.HostPresence;
 import io.tenure.host.rooms.PresenceHook;
 import io.tenure.host.rooms.RoomOwner;
 import io.tenure.host.rooms.Subscriptions;
-import io.tenure.host.state.Resident;
 import io.tenure.host.turn.Turn;
 import io.tenure.host.turn.TurnPlan;
 import io.tenure.runtime.ObjectType;
@@ -39,29 +34,15 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** One object on this host, from its claim to its release: its calls, subscribers and memory. */
-public final class Activation extends Resident
+public final class Activation extends TimedResident
     implements CallingObject, OutboxOwner, RoomOwner, AlarmOwner {
 
-  /** An object that never stops loading must not keep another host waiting for ever. */
-  private static final long LONGEST_WARM_UP_NANOS = SECONDS.toNanos(30);
-
-  /** A busy object may be in a brief load at almost any moment, and little is lost with one. */
-  private static final long BRIEF_LOAD_NANOS = SECONDS.toNanos(1);
-
-  /** Calls are counted in periods of two to this power nanoseconds, which is about a second. */
-  private static final int PERIOD_BITS = 30;
-
-  public final Tenancy tenancy;
   public final String object;
-  public final long claimedNanos;
 
   /** These two belong to {@link Activations}. */
   final int hash;
 
   Activation nextInSlot;
-
-  /** To store anything in it, use {@link #attach}. */
-  private Attachments attached = Attachments.NONE;
 
   /** Null until the claim has been granted. */
   private LiveObject live;
@@ -81,24 +62,12 @@ public final class Activation extends Resident
   private boolean isKnownAtHome;
   private boolean retiring;
   private boolean closed;
-  private long lastUsedNanos;
-
-  /** As of the last call. The end of each period halves it. */
-  private float recentCalls;
-
-  private int longestPauseMillis;
   private int chargedBytes;
 
-  /** From the claim to the end of the first turn that had to load, or 0 until then. */
-  private int warmUpMillis;
-
   public Activation(Tenancy tenancy, String object) {
-    this.tenancy = tenancy;
+    super(tenancy);
     this.object = object;
     this.hash = tenancy.activations.hashOf(object);
-    this.claimedNanos = tenancy.nanoTime();
-    this.lastUsedNanos = claimedNanos;
-
     account();
   }
 
@@ -149,13 +118,6 @@ public final class Activation extends Resident
 
   private boolean isBusy() {
     return runner != null && runner.isBusy();
-  }
-
-  private Attachments attach() {
-    if (attached.equals(Attachments.NONE)) {
-      attached = new Attachments();
-    }
-    return attached;
   }
 
   private TurnRunner runner() {
@@ -265,7 +227,7 @@ public final class Activation extends Resident
 
   /** Whether the host's jars have been replaced since this activation first used them. */
   public boolean hasOutdatedType() {
-        CodeVersion present = tenancy.shared.fence().present();
+    CodeVersion present = tenancy.shared.fence().present();
     return type != null && !present.equals(version) && !type.code.equals(typeIn(present));
   }
 
@@ -389,61 +351,8 @@ public final class Activation extends Resident
   }
 
   @Override
-  public long lastUsedNanos() {
-    return lastUsedNanos;
-  }
-
-  /** When an edge last reached it. Having subscribers counts as use, but does not count here. */
-  public long lastCalledNanos() {
-    return lastUsedNanos - attached.usedSinceCallNanos;
-  }
-
-  /** About how often it has been called in the last few seconds. */
-  public double callsPerSecond() {
-    long nowNanos = tenancy.nanoTime();
-    long periodNanos = 1L << PERIOD_BITS;
-    // All earlier periods together weigh as much as one.
-    return recentCallsAt(nowNanos) * 1e9 / (periodNanos + Math.floorMod(nowNanos, periodNanos));
-  }
-
-  private float recentCallsAt(long nowNanos) {
-    long periods = (nowNanos >> PERIOD_BITS) - (lastCalledNanos() >> PERIOD_BITS);
-    return periods <= 0 ? recentCalls : recentCalls / (1L << Math.min(periods, Long.SIZE - 2));
-  }
-
-  /**
-   * A call is part of the way through its loads, which a move would make it start again. Once one
-   * such call has been answered, brief loads no longer count.
-   */
-  public boolean isWarmingUp() {
-    return hasCalls() && runner.hasLoadedFor(warmUpMillis == 0 ? 0 : BRIEF_LOAD_NANOS) && isNew();
-  }
-
-  /** Whether it has been here for so long, not counting the time that it took to warm up. */
-  public boolean hasServedFor(long nanos) {
-    long servedNanos = tenancy.nanoTime() - claimedNanos - MILLISECONDS.toNanos(warmUpMillis);
-    return servedNanos >= nanos && !isWarmingUp();
-  }
-
-  void warmedUp() {
-    if (warmUpMillis == 0 && isNew()) {
-      warmUpMillis = (int) NANOSECONDS.toMillis(tenancy.nanoTime() - claimedNanos);
-    }
-  }
-
-  private boolean isNew() {
-    return tenancy.nanoTime() - claimedNanos < LONGEST_WARM_UP_NANOS;
-  }
-
-  @Override
-  public void markUsed() {
-    long nowNanos = tenancy.nanoTime();
-    attach().usedSinceCallNanos += nowNanos - lastUsedNanos;
-    lastUsedNanos = nowNanos;
-  }
-
-  public boolean hasIdledTooLong(long nowNanos) {
-    return tenancy.shared.idleRelease().isDue(nowNanos - lastUsedNanos, longestPauseMillis);
+  boolean hasLoadedFor(long nanos) {
+    return hasCalls() && runner.hasLoadedFor(nanos);
   }
 
   /** Its hooks may keep it busy although nobody calls it, and they need its state too. */
@@ -451,24 +360,10 @@ public final class Activation extends Resident
     return live.restedNanos(nowNanos) < tenancy.shared.idleRelease().soonest().toNanos();
   }
 
-  private void cameBackAfter(long pauseMillis) {
-    if (tenancy.shared.idleRelease().isWorthWaiting(pauseMillis)) {
-      longestPauseMillis = Math.max(longestPauseMillis, (int) pauseMillis);
-    }
-  }
-
   public void offer(Request request) {
-
     called = true;
     isKnownAtHome |= !(request.work instanceof Work.Ring);
-    long beforeNanos = lastUsedNanos;
-    long nowNanos = beforeNanos + Math.max(0, tenancy.passNanos() - beforeNanos);
-    recentCalls = recentCallsAt(nowNanos) + 1;
-    lastUsedNanos = nowNanos;
-    if (attached.usedSinceCallNanos != 0) {
-      attach().usedSinceCallNanos = 0;
-    }
-    cameBackAfter(NANOSECONDS.toMillis(lastUsedNanos - beforeNanos));
+    markCalled();
     tellPresence();
     enqueue(request);
   }
@@ -498,7 +393,7 @@ public final class Activation extends Resident
   public void enqueue(Request request) {
     tenancy.shared.memory().woken(this);
     request.bind(hostedType());
-    runner().add(request, lastUsedNanos);
+    runner().add(request, lastUsedNanos());
     if (isGranted()) {
       advance();
     }

@@ -52,7 +52,7 @@ final class Binder {
     if (!arguments.json().isValidUtf8()) {
       throw ArgumentText.refusalOf(arguments.json(), "the arguments are not UTF-8");
     }
-    ReusedParser in = arguments.parser();
+    ReusedParser in = Arguments.parserOf(arguments.json());
     try {
       if (in.nextToken() != JsonToken.START_OBJECT) {
         throw ArgumentText.refusalOf(arguments.json(), "the arguments must be a JSON object");

@@ -38,7 +38,7 @@ public final class ExactQuery {
 
   private static ByteString jsonOf(Arguments given) {
     var json = new StringWriter();
-    ReusedParser in = given.parser();
+    ReusedParser in = Arguments.parserOf(given.json());
     try (JsonGenerator out = JsonMapping.ARGUMENTS.createGenerator(json)) {
       in.nextToken();
       out.writeStartObject();
