@@ -119,6 +119,6 @@ Without tokens, an edge computes a SHA-256 for each keyed write, formats it as a
 
 ### 5. One object for a call at the host: 3 µs and 1 kB
 
-A call at rest makes a `Request`, a `Deadline`, a `TurnRunner` with its queue, a `Turn`, a `Ticket`, a `Claim`, a `TurnExecution`, a `Response` and about eight lambdas, and has its key checked twice. `Request` can be its own execution and output, and the link in its object's queue.
+A call at rest makes a `Request`, a `Deadline`, a `TurnRunner` with its queue, a `Turn`, a `Ticket`, a `Claim`, a `TurnExecution`, a `Response` and about eight lambdas, and has its key checked twice. `Request` can be its own execution and output, and the link in its object's queue. [Only a part of this](flat-turns.md) was built.
 
 Netty's two parsers and Jackson's for a frame stay. They take 10 µs of the account, which at a quarter of `peak` is about the whole budget for HTTP and WebSockets. A frame could use a `ReusedParser`, as arguments do, once that can be made with a frame's limits.

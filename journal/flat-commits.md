@@ -64,5 +64,5 @@ The leases of one entry first had a hash table of their own, to save a node for 
 ## What is left
 
 - Opaque keys, alarms, outboxes and claims still build protobuf messages as they are applied.
-- The host builds a `KeyRecord` for each write, and copies each write once more for its cache.
+- The host copies each write once more for its cache. It [no longer](flat-turns.md) builds a `KeyRecord` for each.
 - Each entry still encodes the tenancy that it renews, and its verdict.

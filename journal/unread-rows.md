@@ -55,6 +55,8 @@ In one profile each of `peak` at 8,000 requests/s, the stage's share went from 1
 
 ## What is left
 
+[Later changes](flat-turns.md) took up some of these, and say why they left the others.
+
 | Part | µs | Garbage, B | What would remove it |
 |---|--:|--:|---|
 | Results and events | 2.4 | 1,200 | writing them straight into the reply's and the commit's buffers |

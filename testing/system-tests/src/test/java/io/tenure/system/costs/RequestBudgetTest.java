@@ -10,14 +10,12 @@ import io.tenure.system.NodeJs;
 import io.tenure.testkit.Cluster;
 import io.tenure.testkit.Keys;
 import io.tenure.testkit.Name;
-import io.tenure.testkit.Node;
 import io.tenure.testkit.Patience;
 import io.tenure.testkit.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -28,17 +26,18 @@ import org.junit.jupiter.api.Test;
 /**
  * Holds the garbage and the system calls of a request, on all three nodes together, to a budget.
  *
- * <p>Under load many calls share a pass. To make that so on any machine, the edge is frozen while a
- * burst is sent. What else the nodes do can only add to a count, so the lowest of several stretches
- * is judged. They have no optimising compiler, so garbage does not depend on how far that has got.
+ * <p>Calls come in bursts, and tracing slows the nodes, so many calls share a pass as they do under
+ * load. What idle nodes do in the same time is taken off. Anything else can only add to a count, so
+ * the lowest of several stretches is judged. The nodes have no optimising compiler, so their
+ * garbage does not depend on how far that has got.
  */
 class RequestBudgetTest {
-  private static final double MOST_GARBAGE_BYTES = 100_000;
-  private static final double MOST_SYSTEM_CALLS = 30;
+  private static final double MOST_GARBAGE_BYTES = 8_000;
+  private static final double MOST_SYSTEM_CALLS = 3.6;
 
   private static final int ROOMS = 250;
-  private static final int STRETCHES = 16;
-  private static final int RESTS = 5;
+  private static final int STRETCHES = 12;
+  private static final int RESTS = 3;
   private static final Duration REST = Duration.ofSeconds(1);
   private static final int HISTORY = 5;
   private static final String MESSAGE = textArguments("a".repeat(100));
@@ -54,7 +53,6 @@ class RequestBudgetTest {
   private final List<WatchedNode> nodes = new ArrayList<>();
   private final List<Socket> counters = new ArrayList<>();
   private final List<Socket> chats = new ArrayList<>();
-  private Node edge;
   private int writes;
 
   @BeforeAll
@@ -67,10 +65,9 @@ class RequestBudgetTest {
       node.connect();
     }
     cluster.awaitLeadersAtHome();
-    edge = cluster.region("a").getFirst();
     for (int i = 0; i < ROOMS; i++) {
-      counters.add(edge.client().open(Name.fresh("counter")));
-      chats.add(edge.client().open(Name.fresh("chat")));
+      counters.add(cluster.edge("a").open(Name.fresh("counter")));
+      chats.add(cluster.edge("a").open(Name.fresh("chat")));
     }
     counters.forEach(counter -> assertHello(counter, 0));
     chats.forEach(chat -> assertHello(chat, 0));
@@ -93,25 +90,24 @@ class RequestBudgetTest {
     List<Counts> idle =
         Stream.generate(() -> countsOf(() -> Patience.letPass(REST))).limit(RESTS).toList();
 
+    double calls = perRequest(Counts::systemCalls, busy, idle);
+    double bytes = perRequest(Counts::allocatedBytes, busy, idle);
+    String figures = "%.2f system calls and %.0f B a request".formatted(calls, bytes);
+    System.out.println(figures);
+
     // Each request is read and answered, so a count far below the budget is the counter's fault.
-    assertThat(perRequest(Counts::systemCalls, busy, idle))
-        .as("system calls")
-        .isBetween(1.0, MOST_SYSTEM_CALLS);
-    assertThat(perRequest(Counts::allocatedBytes, busy, idle))
-        .as("bytes of garbage")
-        .isBetween(100.0, MOST_GARBAGE_BYTES);
+    assertThat(calls).as(figures).isBetween(1.0, MOST_SYSTEM_CALLS);
+    assertThat(bytes).as(figures).isBetween(100.0, MOST_GARBAGE_BYTES);
   }
 
   private static double perRequest(
       ToDoubleFunction<Counts> count, List<Counts> busy, List<Counts> idle) {
     double idleRate =
         idle.stream().mapToDouble(it -> count.applyAsDouble(it) / it.nanos).min().orElseThrow();
-    double[] each =
-        busy.stream()
-            .mapToDouble(it -> (count.applyAsDouble(it) - idleRate * it.nanos) / REQUESTS)
-            .toArray();
-    System.out.println(idleRate * 1e9 + " " + busy.stream().map(it -> it.nanos / 1000000).toList() + java.util.Arrays.stream(each).mapToObj(d -> "%.2f".formatted(d)).toList());
-    return DoubleStream.of(each).min().orElseThrow();
+    return busy.stream()
+        .mapToDouble(it -> (count.applyAsDouble(it) - idleRate * it.nanos) / REQUESTS)
+        .min()
+        .orElseThrow();
   }
 
   private Counts countsOf(Runnable work) {
@@ -130,9 +126,8 @@ class RequestBudgetTest {
         nodes.stream().mapToLong(WatchedNode::allocatedBytes).sum(),
         System.nanoTime());
   }
-boolean fr;
+
   private void stretch() {
-  fr = !fr;
     for (int i = 0; i < WRITES; i++) {
       writeToAll();
       readFromAll();
@@ -141,10 +136,8 @@ boolean fr;
 
   private void writeToAll() {
     writes++;
-   if (fr) edge.freeze();
     counters.forEach(counter -> counter.call(writes, "add", "{\"by\": 1}", Keys.timed()));
     chats.forEach(chat -> chat.call(writes, "post", MESSAGE, Keys.timed()));
-   if (fr) edge.thaw();
     counters.forEach(this::assertTotal);
     for (Socket chat : chats) {
       assertThat(chat.nextAnswer().path("t").asString()).isEqualTo("result");
@@ -153,10 +146,8 @@ boolean fr;
   }
 
   private void readFromAll() {
-   if (fr) edge.freeze();
     counters.forEach(counter -> counter.call(1000 + writes, "get", "{}"));
     chats.forEach(chat -> chat.call(1000 + writes, "history", "{\"limit\": " + HISTORY + "}"));
-   if (fr) edge.thaw();
     counters.forEach(this::assertTotal);
     for (Socket chat : chats) {
       assertThat(chat.nextAnswer().required("value").size()).isEqualTo(HISTORY);

@@ -62,6 +62,6 @@ final class WatchedNode implements AutoCloseable {
       traced.close();
       connector.close();
     }
-    if (System.getenv("KEEP") == null) Files.deleteIfExists(trace);
+    Files.deleteIfExists(trace);
   }
 }
