@@ -33,7 +33,6 @@ Other work shared the machine, and the changes were not timed one by one. `HostC
 | `counters 100000 20000`: µs a call | 13.3 to 16.8 | 10.4 |
 | The same: garbage, kB | 4.6 | 2.9 |
 | Heap for an active counter, B | 676 | 681 |
-HOT
 
 These are from one profile each of `peak` at its full rate. The second had seven serving threads on a node and therefore short passes, and lacks the last changes to results and keys.
 
@@ -47,18 +46,28 @@ These are from one profile each of `peak` at its full rate. The second had seven
 | Releasing the output | 2.0 | 1.1 |
 | Scheduling and sweeps | 1.0 | 1.2 |
 
-KINDS
+`bench/kinds` times the other kinds of work in a closed loop, with three nodes on four cores. Each figure is from one run after 14 s of warming up, when the compiler was still busy. The later build has the other stages' changes too, but not those for SQL and large values in the first table.
+
+| A second | `02eea3b8` | After | Ratio |
+|---|--:|--:|--:|
+| Writes in TypeScript | 29,800 | 41,100 | 1.38 |
+| Yjs edits | 24,600 | 33,000 | 1.34 |
+| SQL inserts | 15,800 | 18,800 | 1.19 |
+| Messages | 14,700 | 24,000 | 1.64 |
+| Alarms | 22,600 | 33,900 | 1.50 |
+| Atomic calls between objects | 9,700 | 10,000 | 1.02 |
+| Values of 256 kB | 480 | 516 | 1.08 |
 
 ## What limits it
 
-The profile is flat. No line has over 0.8 µs, and the largest are Jackson's writing of a result and the first touches of an object. The same code takes half as long in `HostCosts` as in `peak`, where each pass begins with sockets and system calls that push it out of the cache. So longer passes would gain more than any change here.
+The profile is flat. No line has over 0.8 µs, and the largest are Jackson's writing of a result and the first touches of an object. The same work takes about 14 µs in `HostCosts` and 19 in `peak`, where each pass begins with sockets and system calls that push it out of the cache. So longer passes should gain more than any one change here.
 
 | Garbage that is left | B | What would remove it |
 |---|--:|---|
 | Results and events | 1,100 | A pool of buffers. A result passes the gate, a mailbox and a socket's queue, and may be shared by several readers and kept for a key, so each would have to give it back |
 | Rows that move as their array in the cache grows | 500 | More room to spare, which costs heap for every room |
 | The batch | 300 | A pool. The link and the log share its bytes |
-| About forty small objects of 20 to 200 B | 3,400 | Merging them. ZGC's references take 8 bytes, so a merged object would be nearly as large as its parts |
+| Dozens of small objects of 20 to 200 B | 3,400 | Merging them. ZGC's references take 8 bytes, so a merged object would be nearly as large as its parts |
 
 ## What was tried, and what was not
 
@@ -80,4 +89,14 @@ Each showed once the timing of turns had changed.
 
 ## The budget in CI
 
-BUDGET
+`RequestBudgetTest` sends bursts of writes and reads on 500 sockets to three nodes that run under `strace`. It reads their allocated bytes through JMX, and takes off what idle nodes do in the same time.
+
+| | System calls | Garbage, kB |
+|---|--:|--:|
+| Three cores | 2.7 | 7.0 |
+| Eight cores | 2.9 | 6.8 |
+| Three cores, shared with the simulation | 2.8 | 7.2 |
+| With a `yield` and an array of 1.5 kB put into each turn | 6.6 | 11.7 |
+| The budget | 3.6 | 8.0 |
+
+The budget holds today's figures, and not the 5 kB that are the goal. It does not cover HTTP. Freezing the edge while a burst is sent was meant to make the passes alike on every machine. It only added 0.5 calls and more noise.
