@@ -7,6 +7,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [A call's way from the socket to its turn and back](a-calls-way.md)
 - [A large stack for SQL that uses JSON](a-large-stack-for-json.md)
 - [A rush: storing flat out, and a thousand nodes at once](a-rush.md)
+- [A small, quick start](a-small-start.md)
 - [Admitted bugs of calls, presence and keys](admitted-calls.md)
 - [Finds and leads from the third tests of the operator's tools and of the clients](admitted-finds.md)
 - [The admitted items on object code and hosts](admitted-hold.md)
@@ -41,6 +42,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Cold starts](cold-starts.md)
 - [A cold turn waits for its loads](cold-turns.md)
 - [The garbage collector](collector.md)
+- [Compiling beside calls](compiling-beside-calls.md)
 - [The console](console.md)
 - [What the changes of 0.2.0 cost `peak`](cost-of-0.2.0.md)
 - [What 0.3.0 does for the main job](cost-of-0.3.0.md)
@@ -49,6 +51,9 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Dead letters](dead-letters.md)
 - [Declared defaults](declared-defaults.md)
 - [Declining later, and the seconds of a region's loss](declining-later.md)
+- [Flat calls, and the edge's tables](flat-calls.md)
+- [A call's way inside the host](flat-turns.md)
+- [From a client's socket to its call, and back](from-socket-to-call.md)
 - [Giving way to a failover](giving-way.md)
 - [Decoding commits](decoding-commits.md)
 - [What became of the defect scripts](defect-scripts.md)
@@ -107,6 +112,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Named independent calls](named-calls.md)
 - [The new data path: layouts, buffers and threads](new-data-path.md)
 - [The first write to a new name](new-names.md)
+- [One log for a node's syncs](node-log.md)
 - [Noticing a failure sooner](noticing-sooner.md)
 - [Old and empty disks](old-and-empty-disks.md)
 - [Large and old data, measured again at 0.3.0](old-data-at-0.3.0.md)
@@ -114,8 +120,11 @@ The accounts of single bugs are in [bugs/](bugs).
 - [A node on one core](one-core.md)
 - [One loop for each core, and fewer wake-ups](one-loop-per-core.md)
 - [One model of flow](one-model-of-flow.md)
+- [One serving loop, and one rule for company](one-serving-loop.md)
 - [Runs of the check from outside](outside-runs.md)
 - [Overload](overload.md)
+- [An overwritten log](overwritten-log.md)
+- [Pacing takeovers](pacing-takeovers.md)
 - [Where packets are the cost](packets.md)
 - [Admitting sockets, and sending to one](particular-sockets.md)
 - [Reading and writing past the pipeline](past-the-pipeline.md)
@@ -124,6 +133,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Where replicas and objects go](placement.md)
 - [A change of presence that fails is saved work](presence-as-saved-work.md)
 - [The owner rings near alarms itself](punctual-alarms.md)
+- [A Raft core of our own](raft-core.md)
 - [A random id is a keyed hash of its turn's key](random-ids.md)
 - [Recorded shapes](recorded-shapes.md)
 - [Refilling a replica](refilling.md)
@@ -131,12 +141,14 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Debugging and repairing one object](repairing-one-object.md)
 - [Repeated options](repeated-options.md)
 - [Replica identities, and changes of voters](replica-identities.md)
+- [One loop for links and Raft, and shared threads for the machines](replication-loop.md)
 - [Why resident memory rose in a soak](resident-memory.md)
 - [A review of refuges, leeway and pings](review-of-failover.md)
 - [A review of where the new features meet](review-of-features.md)
 - [A review of growing and shrinking](review-of-growing.md)
 - [A review of the faster call path](review-of-the-call-path.md)
 - [An older jar reads a newer jar's values](rollbacks.md)
+- [A rolling restart under load](rolling-restarts.md)
 - [The round that halves the cost of a request](round.md)
 - [Routing by share, and the planner that moves shares](routing-by-share.md)
 - [Running object code](running-object-code.md)
@@ -147,6 +159,9 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Security at the edge](security-at-the-edge.md)
 - [Security between nodes](security-between-nodes.md)
 - [Shares as the unit of leases and of placement](shares-as-the-unit.md)
+- [Sites are not regions](sites.md)
+- [A slow host costs no more than a dead one](slow-hosts.md)
+- [A slow leader hands over](slow-leaders.md)
 - [Sockets behind proxies, and the client under bundlers](sockets-behind-proxies.md)
 - [Sockets through a failover](sockets-through-failover.md)
 - [Writing sorted runs straight into table files](sorted-runs.md)
