@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * The measurements in journal/flat-calls.md: one lane's routing, with nothing else running. Not a
@@ -104,6 +105,8 @@ final class EdgeCosts {
     for (int round = 0; round < 8; round++) {
       costs.round(Integer.parseInt(arguments[0]));
     }
+    long answers = Stream.of(costs.connections).mapToLong(it -> it.answers).sum();
+    System.out.printf("%d calls were answered with OK%n", answers);
   }
 
   private void fill() {
