@@ -481,3 +481,10 @@ Both are `--pin --cores 2 --rate 1200 --faults known` on twelve cores. Neither l
 It had three cores where it needs ten, on a machine whose load average passed 150.
 
 Of 161,000 requests none was lost, doubled or answered wrongly. **Promise 8 broke:** 76 waits were over 10 s, up to 14.5 s after a node was killed, and one came before any fault. No replica logged a failure. We suppose that cores were lacking, but have not shown it, and did not repeat the run.
+
+## The first run with sites
+
+`--layout sites --rate 100 --objects 300 --warm 15 --faults sites-restart,site-frozen,site-isolated,site-loses-its-region`. Its six nodes and the check had three cores, on a machine whose load average was about 90.
+
+Of 43,743 requests none was lost, doubled or answered wrongly. **Promise 8 broke:** 146 waits were over 10 s, up to 16.0 s. Of those, 23 came before any fault, and the rest while the three sites restarted, through regions' edges too. The recorder was itself up to 1.7 s late then.
+The other three faults had no owed wait over 3.9 s. We suppose that starting JVMs took the cores, but have not shown it, and did not repeat the run. So it is still open whether sites that restart together disturb other writes.

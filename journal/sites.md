@@ -54,6 +54,17 @@ These are not built. The design that follows from the flat calls is this.
 
 Steps 1 to 4 serve HTTP alone, and can be measured against direct links with `dev --sites` before step 5 is built.
 
+## Runs of real processes
+
+Each was made once, with three sites, on three cores of a crowded machine.
+
+| Run | Result |
+|---|---|
+| `site-keeps-a-wrong-distance` | all ten new names got the nearest home |
+| `bench peak` at 400 requests/s | every answer was right, and none failed |
+| `torture --seed 1 --layout sites --faults kill-region,isolate,freeze,partial` | every promise held. But writes waited 9.6 s when region a was cut off, against 2 to 4 s in the other faults, and we have not found out why |
+| [The check from outside](outside-runs.md#the-first-run-with-sites), with four faults of sites | no loss and no wrong answer, but **waits of up to 16 s** at the start and while the sites restarted |
+
 ## What was not done
 
 `bench/fleet` knows no sites. Its generators would have to stand at the sites, and it has not been run so. Nothing was measured on separate machines.
