@@ -16,11 +16,8 @@ final class HeapGoal {
   private static final int ROOMY_SECONDS = 10;
   private static final int NEEDED_SECONDS = 2;
 
-  /**
-   * While the heap grows, one in so many allocated bytes lands in new memory, for each second of
-   * garbage that fits already. So growing costs less as there is less to gain by it.
-   */
-  private static final int BYTES_PER_NEW_BYTE = 4;
+  /** While the heap grows, one in so many allocated bytes lands in new memory. */
+  private static final int BYTES_PER_NEW_BYTE = 8;
 
   /**
    * ZGC counts about half of this as used even in an idle node, and would collect without pause in
@@ -61,10 +58,9 @@ final class HeapGoal {
     highestRate = Math.max(recentRate, highestRate * FORGETTING);
 
     long keptBytes = Math.min(heapBytes, roomyBytes(liveBytes, highestRate));
-    double secondsThatFit =
-        Math.max(NEEDED_SECONDS, (double) (goalBytes - liveBytes) / Math.max(1, allocatedBytes));
-    long stepBytes = (long) (allocatedBytes / (BYTES_PER_NEW_BYTE * secondsThatFit));
-    long grownBytes = Math.min(goalBytes + stepBytes, roomyBytes(liveBytes, recentRate));
+    long grownBytes =
+        Math.min(
+            goalBytes + allocatedBytes / BYTES_PER_NEW_BYTE, roomyBytes(liveBytes, recentRate));
     return Math.max(keptBytes, grownBytes);
   }
 

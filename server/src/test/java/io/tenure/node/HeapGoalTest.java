@@ -32,13 +32,11 @@ class HeapGoalTest {
   }
 
   @Test
-  void lastingLoad_growsTheHeapEverMoreSlowly_untilTenSecondsFit() {
+  void lastingLoad_growsTheHeapByAnEighthOfWhatItAllocates_untilTenSecondsFit() {
     after(1, 400, 100, 256);
 
-    assertThat(after(10, 400, 100, 950)).isBetween(1_330L, 1_345L);
-    assertThat(after(90, 400, 100, 1_340)).isBetween(3_040L, 3_080L);
-    assertThat(after(100, 400, 100, 3_060)).isBetween(4_170L, 4_200L);
-    assertThat(after(100, 400, 100, 4_200)).isEqualTo(4_200);
+    assertThat(after(10, 400, 100, 950)).isEqualTo(1_450);
+    assertThat(after(100, 400, 100, 1_450)).isEqualTo(4_200);
   }
 
   @Test
