@@ -32,3 +32,16 @@ ZGC counts 60 to 80 MB as used however little is alive, since it keeps partly fi
 The AOT cache takes 40 s to make, and fits only one copy of the jars, so it is not part of the build. It saved no memory here.
 
 A node that is started by `./tenure node` still [touches a reserve](cold-jvms.md) of 512 MiB, which `dev` leaves out.
+
+## The heap of a busy node
+
+At `peak` the collector takes about 2 µs of a request. Giving the heap new memory takes 0.7 to 5 more for as long as it grows, which is up to a minute after the load has risen.
+We gave the three nodes of one cluster different rules, at a quarter of `peak`. These are the sums of four readings of 15 s each, in cores.
+
+| | New memory | Collector | Both |
+|---|--:|--:|--:|
+| As it is | 0.10 | 0.12 | 0.22 |
+| Growing more slowly the more garbage fits (ecf5ff2ee) | 0 | 0.19 | 0.19 |
+| That, and tenuring after one collection | 0.07 | 0.18 | 0.25 |
+
+What growing saves, collecting costs, so the rule stays. The heap and compiled code were in huge pages already, and objects had compact headers.
