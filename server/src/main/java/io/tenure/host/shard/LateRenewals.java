@@ -23,9 +23,12 @@ final class LateRenewals {
     doubtedUntilNanos = nowNanos;
   }
 
-  /** A late answer under an earlier tenancy may be hours old. */
-  void tenancyOpened() {
-    isLate = isPersistent;
+  /**
+   * A late answer under an earlier tenancy may be hours old. A recent one still counts, since
+   * lateness may be just what ended that tenancy.
+   */
+  void tenancyOpened(long nowNanos) {
+    isLate = isPersistent || (isLate && nowNanos - firstLateNanos < DOUBT_NANOS);
   }
 
   /** Takes each answer, with the time for which it leaves the tenancy valid. */

@@ -315,7 +315,7 @@ public final class ShardClient implements DeploymentFence.ShardView {
             this::declinesClaims);
     hasLostTenancy = false;
 
-    lateRenewals.tenancyOpened();
+    lateRenewals.tenancyOpened(nanoTime());
     sweep = new IdleSweep(tenancy);
     rebalancer = new Rebalancer(tenancy, crew());
     tenancy.nextBatch();
