@@ -314,10 +314,15 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     }
   }
 
+  /** This may serve a request that was sent ahead. A failure must not stop the loop's flusher. */
   void flush() {
     EncodedResponse response = owed;
     owed = null;
-    respond(response);
+    try {
+      respond(response);
+    } catch (Throwable failure) {
+      close(context, failure);
+    }
   }
 
   void respond(EncodedResponse response) {

@@ -141,6 +141,24 @@ class DirectSocketTest {
   }
 
   @Test
+  void aRequestThatWasSentAheadMeetsABug_onlyItsConnectionSuffers() throws Exception {
+    node.metrics =
+        () -> {
+          throw new IllegalStateException("a planted bug");
+        };
+    try (var unlucky = new Peer();
+        var other = new Peer()) {
+      unlucky.send(add(1) + "GET /metrics HTTP/1.1\r\n\r\n");
+      assertThat(unlucky.response()).isEqualTo("1");
+
+      other.send(add(1));
+
+      assertThat(other.response()).isEqualTo("2");
+      assertThat(unlucky.in.read()).isNegative();
+    }
+  }
+
+  @Test
   void aBodyComesByItselfAndLooksLikeARequest_itIsNotServedAsOne() throws Exception {
     try (var http = new Peer()) {
       http.send(add(1));

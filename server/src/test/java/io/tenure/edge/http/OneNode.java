@@ -50,6 +50,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -106,6 +107,8 @@ final class OneNode implements NodeControls {
 
   /** Gets each message with the task that delivers it, and may keep that for later. */
   BiConsumer<Message, Runnable> network = (_, delivery) -> loop.execute(delivery);
+
+  Supplier<String> metrics = () -> "";
 
   private final Map<Address, Receiver> receivers = new HashMap<>();
 
@@ -202,7 +205,7 @@ final class OneNode implements NodeControls {
 
   @Override
   public String metrics() {
-    return "";
+    return metrics.get();
   }
 
   @Override
