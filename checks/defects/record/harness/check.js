@@ -193,7 +193,8 @@ function judge(lines) {
           if (!events.has(key)) push(seen, s.to, { e: f.seq, t0: 0, t1: t, kind: 'event', sid });
           events.set(key, f.data); last = f.seq;
         } else if (f.t === 'message') { push(seen, s.to, { ...f.data, t0: s.t, t1: t, kind: 'sendTo', sid }); if (s.told) bad('25', 'sendTo came twice', s); s.told = true; }
-        else bad('23 24', `an unexpected frame (${f.t})`, { s, f, t });
+        // Only rooms use sendTo, so only their sockets can be told that they may have missed one.
+        else if (f.t !== 'missed' || !s.to.startsWith('jr/')) bad('23 24', `an unexpected frame (${f.t})`, { s, f, t });
       }
       delete s.told;
       if (end?.atEnd && end.code === -1 && list && !(last >= finals.get(s.to).state.e) && s.t < end.t - 5000) bad('22 23', 'a socket never got the last events', { s, last, state: finals.get(s.to).state });
