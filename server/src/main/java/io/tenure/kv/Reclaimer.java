@@ -83,7 +83,7 @@ final class Reclaimer {
     boolean hasChanged =
         hasDeleted
             || (awaitsFlush && bytes != surveyedBytes)
-            || bytes > Math.max(smallBytes, GROWTH_PER_SURVEY * surveyedBytes);
+            || (bytes > smallBytes && bytes > GROWTH_PER_SURVEY * surveyedBytes);
     if (hasChanged && maySurvey && hasRested(LEAST_REST_NANOS, nowNanos)) {
       awaitsFlush = hasDeleted;
       surveyedDeletions = deletions;

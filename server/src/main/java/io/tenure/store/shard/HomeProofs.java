@@ -1,6 +1,7 @@
 package io.tenure.store.shard;
 
 import io.tenure.group.Machine;
+import io.tenure.legacy.OldDamage;
 import io.tenure.loop.Loop;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClaimResult;
@@ -155,7 +156,9 @@ final class HomeProofs {
       return true;
     } else if (lease.getIncomingPieces() > 0) {
       // The move may be aborted before the claim is applied, which would leave an empty lease.
-      return false;
+      // A committed transfer cannot be, so its claims follow its verdict into the log at once,
+      // unless what it brings has to be audited first.
+      return ledger.transfers.isAboutToOpen(lease) && groups.oldDamage() != OldDamage.SECOND_COPIES;
     } else if (lease.getSequence() > 0 || leadsHere(groups.generatedHome(object), object)) {
       return true;
     }

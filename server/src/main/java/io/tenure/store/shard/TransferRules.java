@@ -64,6 +64,8 @@ final class TransferRules {
   /** The table shows every arrival up to this one as opened, or as swept away. */
   private volatile long lastEndedArrival;
 
+  private long heardCommitted;
+
   /** The objects whose leases kept the last piece from being taken. */
   private List<String> inTheWay = List.of();
 
@@ -103,6 +105,19 @@ final class TransferRules {
 
   static boolean isArriving(Lease lease, TransferState state) {
     return lease.getArrival() != 0 && lease.getArrival() == state.getArrival().getTransfer();
+  }
+
+  /** A leader has heard that the source has committed this transfer. No rule depends on that. */
+  void noteCommitted(long transfer) {
+    heardCommitted = transfer;
+  }
+
+  /** Whether this is an arriving object that has commits, and that is certain to be opened. */
+  boolean isAboutToOpen(Lease lease) {
+    return isArriving(lease)
+        && lease.getArrival() == heardCommitted
+        && state().getArrival().getStep() == ArrivalRecord.Step.COMPLETE
+        && lease.getSequence() > 0;
   }
 
   /** Whether no host may be granted this lease. */

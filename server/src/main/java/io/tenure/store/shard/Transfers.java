@@ -68,6 +68,9 @@ final class Transfers {
     long transfer = question.hasTransferPiece() ? piece.getTransfer() : verdict.getTransfer();
     if (question.hasTransferVerdict()) {
       propose(TransferCommand.newBuilder().setVerdict(verdict));
+      if (verdict.getIsCommitted()) {
+        rules.noteCommitted(transfer);
+      }
     } else if (piece.getNumber() > rules.statusOf(transfer).getPieces()) {
       propose(TransferCommand.newBuilder().setPiece(piece));
     }
