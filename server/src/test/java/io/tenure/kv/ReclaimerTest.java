@@ -131,6 +131,9 @@ class ReclaimerTest {
   void rowsAreOnlyReplaced_theTableIsMergedOnceMostOfItIsDead(int copies, int expectedMerges) {
     close();
     rocks = new Rocks(folder, 64 << 20); // With more memory, this table would count as small.
+    // Merges of neighbouring runs would drop some of those rows first, if they found the time.
+    var hasEnded = new CompletableFuture<Void>();
+    rocks.merging.forSmall().execute(hasEnded::join);
     table = RocksTable.open(rocks, folder.resolve("table"));
     reclaimAfter(Duration.ofDays(1));
     for (int copy = 0; copy < copies; copy++) {
@@ -141,6 +144,7 @@ class ReclaimerTest {
 
     reclaimAfter(Duration.ofDays(1));
 
+    hasEnded.complete(null);
     assertThat(merges).isEqualTo(expectedMerges);
   }
 
