@@ -63,6 +63,8 @@ The leases of one entry first had a hash table of their own, to save a node for 
 
 ## What is left
 
+[Reads](reading-tables-less.md) and [merges](merging-tables.md) have files of their own.
+
 - Opaque keys, alarms, outboxes and claims still build protobuf messages as they are applied.
 - The host copies each write once more for its cache. It [no longer](flat-turns.md) builds a `KeyRecord` for each.
 - Each entry still encodes the tenancy that it renews, and its verdict.

@@ -32,7 +32,28 @@ directory's commit, so only the part of that commit which outlasts the claim is 
 
 At first only the simulation put such names through faults, and it has no Raft and no real disks. Now `torture` gives them to some of its busy, sleepy and new objects, and to some of the accounts that send each other messages.
 
-## Chosen names are no quicker
+## The proof of a chosen name's home
+
+A shard [takes nobody's word](bugs/host-key-writes-in-the-wrong-shard.md) for a home, and that proof had doubled the first write's wait, to 272 ms above the floor at p99. The question itself was not the cause, since it ran beside the directory's commit.
+But the claim was put off meanwhile, and its host learned that only from the batch's commit. From the region that is 80 ms away, it was put off twice and then logged, and only then did the turn run. The question also waited up to 5 ms for an entry of its own.
+
+| Option | Above the floor from that region, estimated | |
+|---|--:|---|
+| The leader keeps the claim until the proof comes | 190 ms | |
+| The directory signs its answer, and the host passes that on | 110 | It needs a secret that all stores have and no host has |
+| **The host's look waits for the proof, and the heir starts the object at once** | 110 | This is what we built |
+| The turn runs on the directory's word before that is committed | 80 | A second copy could run |
+
+A question about a name whose home is being logged now shares that entry. The 110 ms that are left are the way to the directory's leader, its commit, and the way back.
+
+An heir may count only on a claim that every leader will log, and a new leader lacks the proof. It therefore holds the tenancy's batches while it asks again (`HeldBatches`), which delays a change of leader by one round trip to the directory.
+If the directory is silent just then, the tenancy runs out and its objects start again. `proofs.pml` is the model. We had feared that a stale replica with a fresh proof could offer an empty lease for an object that has since moved in. It cannot, because an arrival waits for the heir too.
+
+On a quiet machine, one run of `peak` at the full rate had a first write's p99 at 128 ms above the floor. A run on a busy machine had 136. So the aim of 90 is missed. The wait without distance, which was 15 ms, has not been measured since.
+
+**What went wrong.** At first every later question about the name shared the first one's entry, repeats too. If the log dropped that entry and no other name came, nothing was ever proposed again, and the name hung. A question that finds the log quiet now asks for an entry.
+
+## Why the directory's commit stays
 
 The one way we found to save their third round trip is to let the caller's own replica decide. In a group of three, an entry of the current term that is on the leader's disk
 and on one follower's is committed. If the leader said when it had saved an entry, the follower would know that a round trip before the leader could tell it.

@@ -54,6 +54,8 @@ final class EdgeCosts {
   private static final class Connection implements Answerable, Subscriber {
     final Client client = new Client();
     RoomMember seat;
+
+    @SuppressWarnings("unused") // Written so that an answer touches its connection.
     long answers;
 
     @Override

@@ -64,7 +64,7 @@ class MergePolicyTest {
     runs.addFirst(bytes);
     writtenBytes += bytes;
     mostRuns = Math.max(mostRuns, runs.size());
-    for (Optional<Span> due; (due = due()).isPresent(); ) {
+    for (Optional<Span> due = due(); due.isPresent(); due = due()) {
       runs.subList(due.get().from(), due.get().to()).clear();
       runs.add(due.get().from(), due.get().bytes());
       mergedBytes += due.get().bytes();

@@ -70,8 +70,8 @@ class MergerTest {
     var written = CompletableFuture.runAsync(() -> merger.pace(() -> {}));
     await().during(Duration.ofMillis(300)).until(() -> !written.isDone());
 
-    for (Runnable merge; (merge = queued.poll()) != null && database.runs().count() > 1; ) {
-      merge.run();
+    while (!queued.isEmpty() && database.runs().count() > 1) {
+      queued.remove().run();
     }
 
     written.join();
