@@ -49,7 +49,9 @@ A question about a name whose home is being logged now shares that entry. The 11
 An heir may count only on a claim that every leader will log, and a new leader lacks the proof. It therefore holds the tenancy's batches while it asks again (`HeldBatches`), which delays a change of leader by one round trip to the directory.
 If the directory is silent just then, the tenancy runs out and its objects start again. `proofs.pml` is the model. We had feared that a stale replica with a fresh proof could offer an empty lease for an object that has since moved in. It cannot, because an arrival waits for the heir too.
 
-On a quiet machine, one run of `peak` at the full rate had a first write's p99 at 128 ms above the floor. A run on a busy machine had 136. So the aim of 90 is missed. The wait without distance, which was 15 ms, has not been measured since.
+On a quiet machine, one run of `peak` at the full rate had a first write's p99 at 128 ms above the floor. A run on a busy machine had 136. So the aim of 90 is missed.
+
+Without distance, one client wrote to new names through each edge in turn, twice over, with all three nodes on three cores of a busy machine. A first write's median was 10.7, 7.6 and 7.1 ms just after the start, and then 4.1, 3.8 and 3.1. A second write's was 4.7 to 3.2, and then 1.7 to 1.3. The earlier figures of 15 and 2 were not taken beside these.
 
 **What went wrong.** At first every later question about the name shared the first one's entry, repeats too. If the log dropped that entry and no other name came, nothing was ever proposed again, and the name hung. A question that finds the log quiet now asks for an entry.
 
