@@ -77,15 +77,17 @@ class LoopPoolTest {
     await().until(release::hasQueuedThreads);
     var beside = CompletableFuture.runAsync(() -> {}, second);
 
-    await()
-        .until(
-            () -> {
-              pool.freeBlockedLoops();
-              return beside.isDone();
-            });
-
-    assertThat(behind).isNotDone();
-    release.release();
+    try {
+      await()
+          .until(
+              () -> {
+                pool.freeBlockedLoops();
+                return beside.isDone();
+              });
+      assertThat(behind).isNotDone();
+    } finally {
+      release.release();
+    }
     assertThat(behind).succeedsWithin(PATIENCE);
   }
 
