@@ -222,6 +222,15 @@ final class Carrier {
     return false;
   }
 
+  /**
+   * Whether timers and tasks wait for the next poll. Where a call passes several serving threads,
+   * those waits add up, and its host's batches miss each other. So there only full cores justify
+   * them. See journal/one-serving-loop.md.
+   */
+  private boolean mayKeepWorkWaiting() {
+    return servesClients() && (!pool.hasSeveralThreads() || CpuLoad.current() == CpuLoad.FULL);
+  }
+
   private long patienceNanos() {
     boolean servesClients = servesClients();
     long leastNanos = Long.MAX_VALUE;
@@ -246,7 +255,7 @@ final class Carrier {
   }
 
   private void park(long nowNanos, long pollNanos) {
-    long slackNanos = servesClients() ? pace.taskWaitNanos() : 0;
+    long slackNanos = mayKeepWorkWaiting() ? pace.taskWaitNanos() : 0;
     undisturbedFromNanos = pollNanos - slackNanos;
     state.set(PARKED);
     // Whoever adds work from here on sees the state; what was added before is seen here.

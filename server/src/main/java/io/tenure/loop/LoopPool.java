@@ -117,6 +117,10 @@ public final class LoopPool {
     locked(() -> {});
   }
 
+  boolean hasSeveralThreads() {
+    return carriers.size() > 1;
+  }
+
   void startThread(String threadName, Runnable work) {
     threads.accept(threadName, work);
   }
