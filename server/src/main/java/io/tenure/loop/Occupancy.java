@@ -110,13 +110,13 @@ final class Occupancy {
   private static Moves deal(List<Load> leaving, List<Neighbour> others, double limit) {
     List<Neighbour> threads = new ArrayList<>(others);
     var moves = new Moves(new HashMap<>(), new ArrayList<>());
-    for (Load load : leaving.stream().sorted(Comparator.comparing(it -> -it.share)).toList()) {
+    for (Load load : leaving.stream().sorted(Comparator.comparingDouble(it -> -it.share)).toList()) {
       Optional<Neighbour> best =
           threads.stream()
               .filter(it -> it.share + load.share < limit)
               .min(
                   Comparator.<Neighbour, Boolean>comparing(it -> it.hasSockets == load.hasSockets)
-                      .thenComparing(Neighbour::share));
+                      .thenComparingDouble(Neighbour::share));
       if (best.isPresent()) {
         Neighbour taker = best.get();
         int index = threads.indexOf(taker);
@@ -135,7 +135,7 @@ final class Occupancy {
    * no beat, and is woken by each of the others.
    */
   private static List<Load> lighterHalfOf(List<Load> loads) {
-    Load busiest = loads.stream().max(Comparator.comparing(it -> it.share)).orElseThrow();
+    Load busiest = loads.stream().max(Comparator.comparingDouble(it -> it.share)).orElseThrow();
     if (busiest.share > shareOf(loads) / 2) {
       return loads.stream().filter(it -> !it.equals(busiest)).toList();
     }
@@ -144,7 +144,7 @@ final class Occupancy {
     loads.stream()
         .sorted(
             Comparator.<Load, Boolean>comparing(it -> !it.hasSockets)
-                .thenComparing(it -> -it.share))
+                .thenComparingDouble(it -> -it.share))
         .forEachOrdered(it -> (shareOf(leaving) < shareOf(staying) ? leaving : staying).add(it));
     return leaving;
   }

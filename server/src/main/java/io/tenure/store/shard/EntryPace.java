@@ -11,13 +11,14 @@ import java.util.function.LongSupplier;
  * Decides when a shard's next log entry is proposed. The leader sees all of the shard's load, so it
  * also names the beat for its hosts, and tells them with each result.
  *
- * <p>Where the replicas are near each other, no timer runs: an entry waits only while earlier ones
+ * <p>Where the replicas are near each other, no timer runs: an entry waits only while many earlier ones
  * are on their way, and so gathers whatever comes meanwhile. Over a distance that would make
  * entries bunch, and a write wait a round trip. There hosts keep a beat, and an entry waits briefly
  * for the batches that belong to the same one. Only speed depends on this, never safety.
  */
 final class EntryPace {
-  static final int MOST_ON_THEIR_WAY = 2;
+  /** Fewer gain nothing. The limit keeps a brief stall from filling the log with tiny entries. */
+  static final int MOST_ON_THEIR_WAY = 16;
 
   /** Entries that take this long have stalled or been dropped, and hold back no others. */
   static final long OVERDUE_NANOS = Duration.ofMillis(25).toNanos();
