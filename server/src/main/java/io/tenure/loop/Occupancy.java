@@ -110,7 +110,8 @@ final class Occupancy {
   private static Moves deal(List<Load> leaving, List<Neighbour> others, double limit) {
     List<Neighbour> threads = new ArrayList<>(others);
     var moves = new Moves(new HashMap<>(), new ArrayList<>());
-    for (Load load : leaving.stream().sorted(Comparator.comparingDouble(it -> -it.share)).toList()) {
+    for (Load load :
+        leaving.stream().sorted(Comparator.comparingDouble(it -> -it.share)).toList()) {
       Optional<Neighbour> best =
           threads.stream()
               .filter(it -> it.share + load.share < limit)

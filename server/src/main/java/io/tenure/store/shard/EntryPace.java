@@ -11,8 +11,8 @@ import java.util.function.LongSupplier;
  * Decides when a shard's next log entry is proposed. The leader sees all of the shard's load, so it
  * also names the beat for its hosts, and tells them with each result.
  *
- * <p>Where the replicas are near each other, no timer runs: an entry waits only while many earlier ones
- * are on their way, and so gathers whatever comes meanwhile. Over a distance that would make
+ * <p>Where the replicas are near each other, no timer runs: an entry waits only while many earlier
+ * ones are on their way, and so gathers whatever comes meanwhile. Over a distance that would make
  * entries bunch, and a write wait a round trip. There hosts keep a beat, and an entry waits briefly
  * for the batches that belong to the same one. Only speed depends on this, never safety.
  */
