@@ -1,6 +1,5 @@
 package io.tenure.junit;
 
-import io.tenure.runtime.Turns;
 import static java.util.Comparator.comparingLong;
 
 import com.google.protobuf.Message;
@@ -12,6 +11,7 @@ import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.Turns;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;
