@@ -75,6 +75,7 @@ final class HostCosts {
     int bunch = (int) (rate * BUNCH_NANOS / 1e9);
     long[] waits = new long[(int) (ROUND.toNanos() / BUNCH_NANOS)];
     long allocatedBefore = host.allocatedBytes();
+    long refusedBefore = host.refused.get();
     var cpuBefore = LoneHost.cpuNanos(".*");
     long startNanos = System.nanoTime();
     for (int i = 0; i < waits.length; i++) {
@@ -88,9 +89,10 @@ final class HostCosts {
     long cpuNanos = LoneHost.cpuNanosSince(cpuBefore, "host.*|ForkJoinPool-.*");
     Arrays.sort(waits);
     System.out.printf(
-        "%.1f us and %d B a call, loop %d%% busy; wait for the loop: p99 %.1f ms, worst %.1f%n",
+        "%.1f us and %d B a call, %d refused, loop %d%% busy; its wait: p99 %.1f ms, worst %.1f%n",
         cpuNanos / 1e3 / bunch / waits.length,
         (host.allocatedBytes() - allocatedBefore) / bunch / waits.length,
+        host.refused.get() - refusedBefore,
         100 * LoneHost.cpuNanosSince(cpuBefore, "host") / (System.nanoTime() - startNanos),
         waits[waits.length * 99 / 100] / 1e6,
         waits[waits.length - 1] / 1e6);
