@@ -34,6 +34,8 @@ Other work shared the machine, and the changes were not timed one by one. `HostC
 | The same: garbage, kB | 4.6 | 2.9 |
 | Heap for an active counter, B | 676 | 681 |
 
+One counter takes 100,000 writes a second there with its loop 75% busy (`counters 1 100000`). For the first ten seconds, while its code is being compiled, it refuses some.
+
 These are from one profile each of `peak` at its full rate. The second had seven serving threads on a node and therefore short passes, and lacks the last changes to results and keys.
 
 | µs for a request | Before | After |
@@ -57,6 +59,8 @@ These are from one profile each of `peak` at its full rate. The second had seven
 | Alarms | 22,600 | 33,900 | 1.50 |
 | Atomic calls between objects | 9,700 | 10,000 | 1.02 |
 | Values of 256 kB | 480 | 516 | 1.08 |
+
+So SQL inserts have missed the goal of 1.3, as have calls and large values. The last changes were never timed on a quiet machine. On a crowded one, SQL made 7,400 a second and calls 6,900, with no run of `02eea3b8` beside them. With the client on the servers' three cores, where compiling takes most of the time, SQL made 1,240 before and 2,620 after, and large values 125 and 155.
 
 ## What limits it
 

@@ -30,6 +30,7 @@ final class WatchedNode implements AutoCloseable {
     node.restartUnder(List.of("strace", "-D", "-f", "-qq", "-e", "raw=all", "-o", "" + trace));
   }
 
+  @SuppressWarnings("BanJNDI") // The address is that of a process which this test has started.
   void connect() throws Exception {
     node.awaitReady();
     VirtualMachine jvm = VirtualMachine.attach(Long.toString(node.process().pid()));
