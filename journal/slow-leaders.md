@@ -38,3 +38,4 @@ A first form of probation ended once the node was four times quicker than at its
 A busy group runs about five errands a second on each replica, and its leader probes each peer four times a second. A quiet group does neither.
 
 The heir may now stand with entries that it has not synced. That is safe: a leader counts its own copy only once it is synced, and an heir that crashes leads nothing.
+On a link that holds over a second of entries, the word to stand can arrive after the leader has given the hand-over up. That costs an election, where it used to cost only the second.
