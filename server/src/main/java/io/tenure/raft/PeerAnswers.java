@@ -83,18 +83,23 @@ final class PeerAnswers {
     return peers.get(peer).answer.getErrandNanos();
   }
 
-  /** The first of the candidates that is fit, and whose {@link Errands} take far less than this. */
-  Optional<ReplicaId> firstFarQuicker(long errandNanos, List<ReplicaId> candidates, long nowNanos) {
-    Predicate<Peer> isFarQuicker =
-        it ->
-            it.answer.getErrandNanos() > 0
-                && Errands.isFarSlower(errandNanos, it.answer.getErrandNanos());
-    return candidates.stream()
-        .filter(
-            peer ->
-                heardWithin(FRESH_WHILE_SLOW_NANOS, peer, nowNanos)
-                    .filter(isFarQuicker.and(Peer::fit))
-                    .isPresent())
+  /**
+   * Empty unless some candidate is fit, and its {@link Errands} take far less than this. Then it is
+   * the first that is fit and about as quick, since a worse one would only have to hand over again.
+   */
+  Optional<ReplicaId> quickerHeir(long errandNanos, List<ReplicaId> bestFirst, long nowNanos) {
+    List<ReplicaId> timed =
+        bestFirst.stream()
+            .filter(
+                peer ->
+                    heardWithin(FRESH_WHILE_SLOW_NANOS, peer, nowNanos)
+                        .filter(it -> it.fit && it.answer.getErrandNanos() > 0)
+                        .isPresent())
+            .toList();
+    long leastNanos = timed.stream().mapToLong(this::errandNanosOf).min().orElse(errandNanos);
+    return timed.stream()
+        .filter(_ -> Errands.isFarSlower(errandNanos, leastNanos))
+        .filter(peer -> !Errands.isFarSlower(errandNanosOf(peer), leastNanos))
         .findFirst();
   }
 

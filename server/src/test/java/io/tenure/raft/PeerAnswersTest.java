@@ -32,6 +32,28 @@ class PeerAnswersTest {
     assertThat(heirAfterSeconds(11, Map.of(HOME, false, NEAR, true))).contains(NEAR);
   }
 
+  @Test
+  void theLeaderIsSlow_theBestPeerIsItsHeir_unlessThatIsSlowToo() {
+    assertThat(heirByErrandMillis(50, 3, 3)).contains(HOME);
+    assertThat(heirByErrandMillis(50, 30, 3)).contains(HOME);
+    assertThat(heirByErrandMillis(400, 90, 3)).contains(NEAR);
+    assertThat(heirByErrandMillis(400, 0, 3)).contains(NEAR);
+  }
+
+  @Test
+  void noPeerIsFarQuicker_orTheLeaderIsNotSlow_thereIsNoHeir() {
+    assertThat(heirByErrandMillis(400, 150, 110)).isEmpty();
+    assertThat(heirByErrandMillis(30, 1, 1)).isEmpty();
+    assertThat(heirByErrandMillis(400, 0, 0)).isEmpty();
+  }
+
+  private Optional<ReplicaId> heirByErrandMillis(long own, long home, long near) {
+    Answer.Builder fit = Answer.newBuilder().setFitToLead(true);
+    peers.heard(HOME, fit.setErrandNanos(Duration.ofMillis(home).toNanos()).build(), nowNanos);
+    peers.heard(NEAR, fit.setErrandNanos(Duration.ofMillis(near).toNanos()).build(), nowNanos);
+    return peers.quickerHeir(Duration.ofMillis(own).toNanos(), List.of(HOME, NEAR), nowNanos);
+  }
+
   private Optional<ReplicaId> heirAfterSeconds(int seconds, Map<ReplicaId, Boolean> fitness) {
     for (int probe = 0; probe < 4 * seconds; probe++) {
       nowNanos += Duration.ofMillis(250).toNanos();

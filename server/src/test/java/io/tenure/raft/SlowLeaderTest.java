@@ -28,7 +28,8 @@ class SlowLeaderTest extends GroupTestBase {
     slowDown("a", Duration.ofMillis(100));
     keepProposing(1);
 
-    assertThat(group.awaitLeader("b", "c")).isEqualTo("b");
+    // If b has a slow moment just then, the lead reaches it by way of c.
+    group.awaitLeader("b");
     // With nothing to apply it keeps up, as a follower may, but its machine is still slow.
     clients.close();
     var isSlow = new AtomicBoolean(true);
