@@ -481,3 +481,14 @@ Both are `--pin --cores 2 --rate 1200 --faults known` on twelve cores. Neither l
 It had three cores where it needs ten, on a machine whose load average passed 150.
 
 Of 161,000 requests none was lost, doubled or answered wrongly. **Promise 8 broke:** 76 waits were over 10 s, up to 14.5 s after a node was killed, and one came before any fault. No replica logged a failure. We suppose that cores were lacking, but have not shown it, and did not repeat the run.
+
+## A run on the new data path
+
+`--pin --cores 2 --rate 1200 --faults known` at b66c8fa0, on twelve cores of its own, while builds and tests ran on the machine's others. Of 788,000 requests none was lost, doubled or answered wrongly. **Promises 8 and 31 broke,** and the run was not repeated.
+
+| When | Waits over 10 s | What the record shows |
+|---|---|---|
+| From the cold start into `fill:100` | 214, up to 22.7 s | Nearly all were for two hot objects. `room-0` served about two calls a second for 20 s on node a, and recovered once b owned it. a's own loops were so late that it [handed six leads over](slow-leaders.md), and got them back 50 s later |
+| `moved-to-restarted:500` | 126, up to 17.3 s, and two alarms were 10.3 s late | All were for three hot objects. `plain-0` went to b just after b's restart, and first answered there as b's shards finished applying their logs, which took 8 to 12 s. Its backlog then took 9 s to clear |
+
+Every other fault stayed within 9.8 s. Both breaches are on a cold JVM with two cores, and their cause was not found. A replay now runs on [at most one thread for each core](replication-loop.md), where each group had its own, so it may get less of a crowded node than before. That was not measured.
