@@ -60,7 +60,7 @@ These are from one profile each of `peak` at its full rate. The second had seven
 | Atomic calls between objects | 9,700 | 10,000 | 1.02 |
 | Values of 256 kB | 480 | 516 | 1.08 |
 
-So SQL inserts have missed the goal of 1.3, as have calls and large values. The last changes were never timed on a quiet machine. On a crowded one, SQL made 7,400 a second and calls 6,900, with no run of `02eea3b8` beside them. With the client on the servers' three cores, where compiling takes most of the time, SQL made 1,240 before and 2,620 after, and large values 125 and 155.
+So SQL inserts have missed the goal of 1.3, as have calls and large values. With the last changes and 35 s of warming up, SQL made 13,900 a second and `02eea3b8` 12,100 just after it, which is 1.15. Nothing was timed on a quiet machine. On a crowded one, SQL made 7,400 a second and calls 6,900, with no run of `02eea3b8` beside them. With the client on the servers' three cores, where compiling takes most of the time, SQL made 1,240 before and 2,620 after, and large values 125 and 155.
 
 ## What limits it
 
