@@ -264,3 +264,15 @@ test("messages, effects and the code of a package that hides fields are recorded
   ]);
   expect(changed[0]!.shapes).not.toEqual(places[0]!.shapes);
 });
+
+test("a mapped type that may drop an optional member's default is refused", async () => {
+  const storing = (mapped: string) =>
+    typeWith(`#a = this.map<{ [K in keyof Item]: ${mapped} }>("a");`) +
+    "\ntype Item = { /** @ifAbsent 5 */ limit?: number };";
+
+  await expect(buildFrom(storing("Readonly<Item[K]>"))).rejects.toThrow(
+    "a mapped type changes 'limit'",
+  );
+  await expect(buildFrom(storing("Item[K]"))).resolves.toBeDefined();
+  await expect(buildFrom(storing("boolean"))).resolves.toBeDefined();
+});

@@ -52,10 +52,25 @@ export function requireAttachedDefaults(file: ts.SourceFile): void {
 
 function taggedDeclarationOf(member: ts.Symbol) {
   const declaration = member.declarations?.find((each) => each.pos >= 0 && tagBefore(each));
-  if (!declaration || isRetyped(member)) {
+  if (!declaration) {
     return undefined;
   }
   const text = tagBefore(declaration)![1]!.trim();
+  const mappings = mappingsOf(member);
+  if (!mappings.every(keepsValues)) {
+    // An older value that lacks a required member is refused, but this one would just be absent.
+    const wouldBeMissed =
+      text !== "undefined" &&
+      member.flags & ts.SymbolFlags.Optional &&
+      (declaration as ts.PropertySignature).questionToken;
+    if (wouldBeMissed && mappings.every(({ type }) => type && looksUp(type))) {
+      throw BuildProblem.at(
+        declaration,
+        `a mapped type changes '${member.name}', so its @ifAbsent may not apply there. Write that type out`,
+      );
+    }
+    return undefined;
+  }
   try {
     if (text !== "undefined") {
       parseJson(text);
@@ -78,15 +93,19 @@ interface MappedMember extends ts.Symbol {
   links?: { mappedType?: { declaration: ts.MappedTypeNode }; syntheticOrigin?: ts.Symbol };
 }
 
-/** Only a mapped type whose members are exactly `T[K]` is known to hold the same values as `T`. */
-function isRetyped({ links }: MappedMember): boolean {
-  const mapping = links?.mappedType?.declaration;
-  return Boolean(
-    (mapping && !keepsValues(mapping)) ||
-    (links?.syntheticOrigin && isRetyped(links.syntheticOrigin)),
-  );
+/** The mapped types through which a member has come. */
+function mappingsOf({ links }: MappedMember): ts.MappedTypeNode[] {
+  return [
+    ...(links?.mappedType ? [links.mappedType.declaration] : []),
+    ...(links?.syntheticOrigin ? mappingsOf(links.syntheticOrigin) : []),
+  ];
 }
 
+function looksUp(node: ts.Node): boolean {
+  return ts.isIndexedAccessTypeNode(node) || Boolean(node.forEachChild(looksUp));
+}
+
+/** Only a mapped type whose members are exactly `T[K]` is known to hold the same values as `T`. */
 function keepsValues({ type: value, typeParameter: key }: ts.MappedTypeNode): boolean {
   return (
     value !== undefined &&

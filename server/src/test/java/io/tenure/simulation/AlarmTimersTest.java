@@ -18,13 +18,14 @@ import tools.jackson.databind.JsonNode;
 class AlarmTimersTest {
   private static final String GAME = "game/x";
   private static final int TICK_MILLIS = 50;
+  private static final int SEEDS = 8;
 
   /**
    * Here the shard's leader is in the farthest region, so its readings are 75 ms old on arrival.
    */
   private static final int LATEST_MILLIS = 75 + TICK_MILLIS;
 
-  private final Workbench bench = new Workbench(1, Game.class);
+  private Workbench bench = new Workbench(1, Game.class);
   private long startedMillis;
 
   /** It notes how late each tick was, by the true time. */
@@ -77,22 +78,60 @@ class AlarmTimersTest {
     assertThat(late.reversed().subList(0, 50)).allMatch(it -> it >= 0 && it < LATEST_MILLIS);
   }
 
+  /** How many are late depends much on the seed, so the bound holds for the mean of several. */
   @Test
   void ownerCrashesAmidSlowTurnsAndLostEntries_theNextMakesUpTheTicks_andFewAreLate() {
+    long lateTicks = 0;
+    for (int seed = 1; seed <= SEEDS; seed++) {
+      crashOwner(seed, /* hasHiccups= */ false);
+      List<Long> madeUp = lateMillis();
+      assertThat(madeUp).hasSizeBetween(400, 415);
+      List<Long> further = twoMinutesAfter(madeUp);
+      assertThat(further).hasSizeGreaterThan(2400);
+      lateTicks += countLate(further);
+    }
+
+    // This is the bound for an owner that has never crashed.
+    assertThat(lateTicks).isLessThan(120 * SEEDS);
+  }
+
+  /** Any one look may meet a hiccup, and those alone make a twentieth of the ticks late. */
+  @Test
+  void ownerCrashesAmidHiccupsOfTheNetworkToo_theNextMakesUpTheTicks_andMostArePunctual() {
+    long madeUpTicks = 0;
+    long furtherTicks = 0;
+    long lateTicks = 0;
+    for (int seed = 1; seed <= SEEDS; seed++) {
+      crashOwner(seed, /* hasHiccups= */ true);
+      List<Long> madeUp = lateMillis();
+      madeUpTicks += madeUp.size();
+      List<Long> further = twoMinutesAfter(madeUp);
+      furtherTicks += further.size();
+      lateTicks += countLate(further);
+    }
+
+    assertThat(madeUpTicks).isBetween(400L * SEEDS, 415L * SEEDS);
+    assertThat(furtherTicks).isGreaterThan(2400 * SEEDS);
+    assertThat(lateTicks).isLessThan(240 * SEEDS);
+  }
+
+  private void crashOwner(long seed, boolean hasHiccups) {
+    bench = new Workbench(seed, Game.class);
+    bench.cluster.network.hasHiccups = hasHiccups;
     start();
     bench.restartHosts();
     bench.world.runFor(15_000);
+  }
 
-    List<Long> madeUp = lateMillis();
-    assertThat(madeUp).hasSizeBetween(400, 415);
+  private List<Long> twoMinutesAfter(List<Long> earlier) {
     bench.world.runFor(120_000);
-
     List<Long> late = lateMillis();
-    assertThat(late).hasSizeGreaterThan(madeUp.size() + 2400).allMatch(it -> it >= 0);
-    // This is the bound for an owner that has never crashed.
-    assertThat(late.subList(madeUp.size(), late.size()))
-        .filteredOn(it -> it >= LATEST_MILLIS)
-        .hasSizeLessThan(120);
+    assertThat(late).allMatch(it -> it >= 0);
+    return late.subList(earlier.size(), late.size());
+  }
+
+  private static long countLate(List<Long> lateMillis) {
+    return lateMillis.stream().filter(it -> it >= LATEST_MILLIS).count();
   }
 
   @Test

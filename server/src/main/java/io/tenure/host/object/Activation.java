@@ -227,8 +227,7 @@ public final class Activation extends TimedResident
 
   /** Whether the host's jars have been replaced since this activation first used them. */
   public boolean hasOutdatedType() {
-    CodeVersion present = tenancy.shared.fence().present();
-    return type != null && !present.equals(version) && !type.code.equals(typeIn(present));
+    return type != null && !type.code.equals(typeIn(tenancy.shared.fence().present()));
   }
 
   private ObjectType typeIn(CodeVersion code) {

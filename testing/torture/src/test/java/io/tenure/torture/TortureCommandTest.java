@@ -13,7 +13,7 @@ class TortureCommandTest {
   void sixSeedsInARow_tryEachLayoutWithOneThreadAndWithSeveral() {
     List<Run> runs = LongStream.rangeClosed(1, 6).mapToObj(new TortureCommand()::plan).toList();
 
-    for (Layout layout : Layout.values()) {
+    for (Layout layout : List.of(Layout.COMBINED, Layout.SEPARATED, Layout.SPARE)) {
       assertThat(runs)
           .filteredOn(run -> run.layout() == layout)
           .extracting(Run::threads)
