@@ -52,7 +52,7 @@ Three rules guessed, and each missed a change. They now refuse what they cannot 
 |---|---|---|
 | A variant goes on as the one with the most similar members | a member that moves among variants which look alike | A variant is paired with every one that can read it, unless it is still there unchanged |
 | A constant of a string `enum` may be renamed freely | a swap together with a rename, and an `enum` that names members | A text that gets another name is doubtful, as a number is. A plain rename now needs a migration that returns its value |
-| A mapped type that mentions any `X[Y]` keeps its source's defaults | `{ [K in keyof Prices]: Rates[K] }` | Only `T[K]` itself does. A `DeepReadonly<T>` therefore has no defaults |
+| A mapped type that mentions any `X[Y]` keeps its source's defaults | `{ [K in keyof Prices]: Rates[K] }` | Only `T[K]` itself does. The build refuses any other that mentions `K`. Merely dropping the default left an optional member absent without a word |
 
 ## Cost
 

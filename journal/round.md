@@ -14,7 +14,7 @@ The new data path brought bugs of its own. All of these are mended, and none was
 | A new name waited for good after the directory had dropped its entry | the suite |
 | An activation missed that its type's code had been replaced under one version, so a reader's call could run | the suite |
 | An exception in a pipelined request stopped an edge's loop from answering | a tester |
-| The stricter rule for mapped types dropped an optional member's default without a word | a reader. Its fix has had no tester |
+| The stricter rule for mapped types dropped an optional member's default without a word | two readers. The last fix has had no tester |
 
 No run lost an acknowledged write. These are left:
 
@@ -32,7 +32,7 @@ Many new tests were not seen to fail without their change. Second readers called
 - `DeadLetterStorm` no longer changes the format under faults, and `MailboxTest`'s flood has no dense batches.
 - Torture and the record harness accept the `missed` frame, but neither demand it nor ask for its cause.
 - The schedules [excuse one more wait](bugs/schedule-demands-progress-past-a-lost-floor.md), a little more widely than the gate's rule.
-- [The bound on late alarms](bugs/alarm-test-passes-by-its-seed.md) after a crash is no longer demanded with hiccups of the network.
+- [The bound on late alarms](bugs/alarm-test-passes-by-its-seed.md) after a crash holds for the median of many seeds, in place of one seed.
 - `StarvationTest` stubs its probe, `SlowLeaderTest` allows a detour of the lead, and `GatheringOutboxTest` lets a receiver that throws lose the rest of its parcel.
 - `BankStormTest`'s expected failure has a new seed, whose trace nobody has read.
 

@@ -8,21 +8,18 @@ At 8b62b3daf, `AlarmTimersTest.ownerCrashesAmidSlowTurnsAndLostEntries…` count
 
 The test ran one seed, and its bounds lay within the spread of seeds. The simulated network holds one message in a hundred back for up to 200 ms, and each such hiccup makes several ticks late. One fell on the moment of the count.
 
-| Late ticks of about 2,400, in seeds 1 to 16 | Least | Median | Most | Seeds that break the bound |
-|---|--:|--:|--:|--:|
-| 77ba910e9, where the test passed | 73 | 108 | 304 | 6 |
-| 8b62b3daf | 65 | 128 | 339 | 9 |
+| Late ticks of about 2,400, in seeds 1 to 300 | Quartiles | Mean | Seeds that break that bound | Seeds that count under 400 |
+|---|---|--:|--:|--:|
+| 77ba910e9, where the test passed | 78; 98; 212 | 144 | 105 | 12 |
+| 7ba38a67f | 78; 97; 214 | 139 | 106 | 19 |
 
-Sixteen seeds cannot tell those two apart. Without hiccups, eight seeds had 46 to 137, from lost entries and slow turns.
+So the product has not become later. The first sixteen seeds had suggested that it had, with medians of 108 and 128.
 
 ## Fix
 
-The product is unchanged. The test now runs eight seeds twice.
+The product is unchanged. The old workload now runs 101 seeds, and their medians have the old bounds. Eight more runs have no hiccups of messages or reads. Each of those has the old bounds on the number of ticks, and their mean has the bound of 120. No tick may be early in any run.
 
-- Without hiccups, each seed has the old bounds on the number of ticks, and their mean has the old bound of 120.
-- With hiccups, the means have the old bounds on the number of ticks, and a bound of 240 late ones.
-
-No tick may be early in any run. **So the bound of 120 is no longer demanded with hiccups.** Neither commit keeps it there on average.
+A first replacement allowed a mean of 240 with hiccups. Its second reader refused that, and proposed the median. One very bad seed would still go unnoticed.
 
 ## What is open
 

@@ -149,13 +149,7 @@ const CHANGES: [string, unknown, string, unknown][] = [
   ["{ id: string }", { id: "a" }, "Readonly<Levelled>", { id: "a", level: 5 }],
   ["{ id: string }", { id: "a" }, 'Omit<Levelled, "x">', { id: "a", level: 5 }],
   ["{ id: string }", { id: "a" }, "{ [K in keyof Levelled]: Levelled[K] }", { id: "a", level: 5 }],
-  ["{ id: string }", { id: "a" }, "{ [K in keyof Levelled]: Rates[K] }", REFUSED],
-  [
-    "{ id: number }",
-    { id: 1 },
-    "{ [K in keyof Levelled]: Levelled[K] extends 0 ? 0 : number }",
-    REFUSED,
-  ],
+  ["{ x?: 1 }", {}, "Partial<{ x?: 1; /** @ifAbsent 5 */ limit?: number }>", {}],
   ["{ id: number }", { id: 1 }, "{ [K in keyof Levelled]: number }", REFUSED],
   ["{ id: number }", { id: 1 }, "Readonly<{ [K in keyof Levelled]: number }>", REFUSED],
   ["Three[]", [1, 4], "Two[]", REFUSED],
@@ -165,7 +159,6 @@ const CHANGES: [string, unknown, string, unknown][] = [
 
 test("another type reads a value as it was meant, or refuses it", async () => {
   const field = await fieldsOf(`
-    type Rates = { id: string; level: number };
     type Levelled = { id: string; /** @ifAbsent 5 */ level: number };
     type Open = { count: number; [other: string]: unknown };
     enum Three { A = 1, B = 2, C = 4 }
@@ -265,14 +258,21 @@ test("messages, effects and the code of a package that hides fields are recorded
   expect(changed[0]!.shapes).not.toEqual(places[0]!.shapes);
 });
 
-test("a mapped type that may drop an optional member's default is refused", async () => {
-  const storing = (mapped: string) =>
-    typeWith(`#a = this.map<{ [K in keyof Item]: ${mapped} }>("a");`) +
-    "\ntype Item = { /** @ifAbsent 5 */ limit?: number };";
+test("a mapped type that may or may not keep a member's default is refused", async () => {
+  const storing = (member: string, mapped: string) =>
+    buildFrom(`${typeWith(`#a = this.map<{ [K in keyof Item]: ${mapped} }>("a");`)}
+      type Item = { /** @ifAbsent 5 */ ${member} };
+      type Rates = { limit: number };
+      type Field<T, K extends keyof T> = T[K];`);
 
-  await expect(buildFrom(storing("Readonly<Item[K]>"))).rejects.toThrow(
-    "a mapped type changes 'limit'",
-  );
-  await expect(buildFrom(storing("Item[K]"))).resolves.toBeDefined();
-  await expect(buildFrom(storing("boolean"))).resolves.toBeDefined();
+  for (const [member, mapped] of [
+    ["limit: number", "Rates[K]"],
+    ["limit: number", "Item[K] extends 0 ? 0 : number"],
+    ["limit?: number", "Field<Item, K>"],
+    ["limit: number | undefined", "Readonly<Item[K]>"],
+  ] as const) {
+    await expect(storing(member, mapped)).rejects.toThrow("a mapped type changes 'limit'");
+  }
+  await expect(storing("limit?: number", "Item[K]")).resolves.toBeDefined();
+  await expect(storing("limit?: number", "boolean")).resolves.toBeDefined();
 });

@@ -57,13 +57,13 @@ function taggedDeclarationOf(member: ts.Symbol) {
   }
   const text = tagBefore(declaration)![1]!.trim();
   const mappings = mappingsOf(member);
+  // In a type such as Partial<Item>, a member's absence says something, and has to stay.
+  const isMadeOptional =
+    member.flags & ts.SymbolFlags.Optional &&
+    (!(declaration as ts.PropertySignature).questionToken ||
+      mappings.some(({ questionToken: it }) => it && it.kind !== ts.SyntaxKind.MinusToken));
   if (!mappings.every(keepsValues)) {
-    // An older value that lacks a required member is refused, but this one would just be absent.
-    const wouldBeMissed =
-      text !== "undefined" &&
-      member.flags & ts.SymbolFlags.Optional &&
-      (declaration as ts.PropertySignature).questionToken;
-    if (wouldBeMissed && mappings.every(({ type }) => type && looksUp(type))) {
+    if (text !== "undefined" && !isMadeOptional && mappings.every(mayKeepValues)) {
       throw BuildProblem.at(
         declaration,
         `a mapped type changes '${member.name}', so its @ifAbsent may not apply there. Write that type out`,
@@ -75,10 +75,6 @@ function taggedDeclarationOf(member: ts.Symbol) {
     if (text !== "undefined") {
       parseJson(text);
     }
-    // In a type such as Partial<Item>, a member's absence says something, and has to stay.
-    const isMadeOptional =
-      member.flags & ts.SymbolFlags.Optional &&
-      !(declaration as ts.PropertySignature).questionToken;
     return { declaration, text: isMadeOptional ? "undefined" : text };
   } catch {
     throw BuildProblem.at(
@@ -101,8 +97,12 @@ function mappingsOf({ links }: MappedMember): ts.MappedTypeNode[] {
   ];
 }
 
-function looksUp(node: ts.Node): boolean {
-  return ts.isIndexedAccessTypeNode(node) || Boolean(node.forEachChild(looksUp));
+/** A mapped type whose members' type does not mention their key holds other values under it. */
+function mayKeepValues({ type: value, typeParameter: key }: ts.MappedTypeNode): boolean {
+  const mentionsKey = (node: ts.Node): boolean =>
+    (ts.isIdentifier(node) && node.text === key.name.text) ||
+    Boolean(node.forEachChild(mentionsKey));
+  return value !== undefined && mentionsKey(value);
 }
 
 /** Only a mapped type whose members are exactly `T[K]` is known to hold the same values as `T`. */
