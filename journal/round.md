@@ -91,7 +91,7 @@ Not yet measured on a quiet machine: ten minutes of `peak` in full, 12 cores, ro
 
 ## Failover
 
-[Takeovers are paced](pacing-takeovers.md), and the mechanisms that reacted to the queue are gone. They were measured only together. The figures for a lost region are those of b66c8fa0.
+[Takeovers are paced](pacing-takeovers.md), and the mechanisms that reacted to the queue are gone. They were measured only together. The figures for a lost region are those of b66c8fa0, and for a lost host those of 483021a1. Other tenants disturbed four of the latter's six runs, and one of those ran out of time.
 
 These are single runs at a small scale, on a busy machine.
 
