@@ -45,7 +45,7 @@ The changes to `GrowthTest`, `Stories` and `YjsSocketTest` have had no second re
 - `HomeAudit`, `Heirs.takeOrphans` and `BatchCheck.canBeApplied` read old data outside `legacy`.
 - Planted bugs are still edits of source text, and `DeployStorm` has not got its power to find `MOVE_WITHOUT_MARK` back.
 - [The baseline of the defect scripts](defect-scripts.md#a-baseline-of-02eea3b8) is only two fifths done.
-- [The suite](test-suite.md#stages) takes about 16 minutes, and has not passed three times in a row.
+- [The suite](test-suite.md#stages) passed on a fresh clone of 483021a1, with 6,892 tests. It takes about 17 minutes, and has not passed three times in a row.
 
 ## The data path
 
