@@ -499,3 +499,9 @@ The other three faults had no owed wait over 3.9 s. We suppose that starting JVM
 | `moved-to-restarted:500` | 126, up to 17.3 s, and two alarms were 10.3 s late | All were for three hot objects. `plain-0` went to b just after b's restart, and first answered there as b's shards finished applying their logs, which took 8 to 12 s. Its backlog then took 9 s to clear |
 
 Every other fault stayed within 9.8 s. Both breaches are on a cold JVM with two cores, and their cause was not found. A replay now runs on [at most one thread for each core](replication-loop.md), where each group had its own, so it may get less of a crowded node than before. That was not measured.
+
+## The same command at 483021a1
+
+It had twelve cores of an otherwise idle machine, but for the end of the suite in its first minute. A time limit of ours ended it after the nodes had been stopped, so `judge.js` judged its record afterwards.
+Of 764,271 requests none was lost, doubled or answered wrongly, and 29 promises were kept. **Promises 8 and 31 broke,** both in `move-from-frozen:400`: 11 waits were over 10 s, up to 15.8 s, and 9 alarms were late. The two examples that we read began about 16 s before the freeze.
+02eea3b8 once had waits of 12.2 s in that fault. The cause has not been looked for. The cold start stayed within 9.3 s this time, and the moves to restarted nodes within 4.9 s.

@@ -104,7 +104,7 @@ These are single runs at a small scale, on a busy machine.
 
 Overload is not measured, the four windows are not merged, and elections are not rehearsed. `full-heir-takes-every-object`, `failover-starves-untouched-objects` and `busy-object-goes-to-a-cold-host` have not been run since declining for lag went.
 
-**The 10 s broke in several fault runs,** all on cold JVMs or crowded cores: [the check from outside](outside-runs.md#a-run-on-the-new-data-path) by up to 23 s, and torture's seed 77101 with `slow-disk,power-loss` by up to 22 s. No cause has been found, and the new threads are not ruled out.
+**The 10 s broke in several fault runs.** Look first at [`move-from-frozen`](outside-runs.md#the-same-command-at-483021a1), where a write waited 15.8 s on quiet cores. The others had cold JVMs or crowded cores: [the check from outside](outside-runs.md#a-run-on-the-new-data-path) by up to 23 s, and torture's seed 77101 with `slow-disk,power-loss` by up to 22 s. No cause has been found, and the new threads are not ruled out.
 
 ## Sites
 
