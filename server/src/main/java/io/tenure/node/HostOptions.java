@@ -32,13 +32,13 @@ final class HostOptions {
       names = "--host-threads",
       paramLabel = "N",
       description =
-          "Host: threads for objects. Default: three for every eight cores, if each has a GiB.")
+          "Host: threads for objects. Default: three for every four cores, or half as many beside"
+              + " other roles, if each has a GiB.")
   private Integer threads;
 
-  int threads(int cores) {
-    return threads == null
-        ? Math.clamp(Math.min(cores * 3L / 8, HEAP_BYTES >> 30), 1, 16)
-        : threads;
+  int threads(int cores, boolean isOnlyRole) {
+    long byCores = cores * 3L / (isOnlyRole ? 4 : 8);
+    return threads == null ? Math.clamp(Math.min(byCores, HEAP_BYTES >> 30), 1, 16) : threads;
   }
 
   long objectBytes(boolean isOnlyRole) {

@@ -74,7 +74,7 @@ final class HostRole {
       BooleanSupplier isCatchingUp) {
     this.code = code;
     HostOptions own = options.host;
-    int threads = own.threads(options.cores);
+    int threads = options.hostThreads();
     long loopBytes = own.objectBytes(options.roles.size() == 1) / threads;
     Address address = Address.host(options.id);
     var buffers = HostBudgets.of(Runtime.getRuntime().maxMemory(), wiring.memory);

@@ -134,6 +134,10 @@ final class NodeOptions {
     return roles.contains(role);
   }
 
+  int hostThreads() {
+    return host.threads(cores, /* isOnlyRole= */ roles.size() == 1);
+  }
+
   /** Empty if none was given. */
   String clusterId() {
     return clusterId.strip().toLowerCase(Locale.ROOT);

@@ -34,7 +34,7 @@ final class SocketLoops {
     }
     CpuLoad.watch();
     httpThreads = options.has(Role.EDGE) ? options.edge.threads(options.cores) : 1;
-    int hostThreads = options.has(Role.HOST) ? options.host.threads(options.cores) : 0;
+    int hostThreads = options.has(Role.HOST) ? options.hostThreads() : 0;
     // Netty keeps buffers for a thread only if it knows that they will be freed at its end.
     serving =
         HostLoops.newPool(
