@@ -1,22 +1,14 @@
 package io.tenure.node;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.tenure.loop.TimeSlice;
 import java.io.File;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
@@ -51,37 +43,16 @@ final class BackgroundThreads {
   private static final int MOST_NICENESS = 19;
   private static final File TASKS = new File("/proc/self/task");
   private static final Duration LOOK_INTERVAL = Duration.ofSeconds(2);
-  private static final Duration SLICE = Duration.ofMillis(5);
-
-  /** The number of the system call, which most C libraries have no function for. 0 if unknown. */
-  private static final long SCHED_SETATTR =
-      Map.of("Linux amd64", 314, "Linux aarch64", 274)
-          .getOrDefault(System.getProperty("os.name") + " " + System.getProperty("os.arch"), 0);
-
-  private static final int SCHED_OTHER = 0;
-  static final int SCHED_BATCH = 3;
-
-  // Linux's struct sched_attr.
-  private static final int ATTRIBUTES_BYTES = 48;
-  private static final int POLICY_AT = 4;
-  private static final int NICENESS_AT = 16;
-  private static final int SLICE_AT = 24;
 
   // The fields of a thread's stat file, counted from the one after its name.
   static final int NICENESS_FIELD = 16;
   static final int POLICY_FIELD = 38;
 
-  private final MethodHandle systemCall =
-      Linker.nativeLinker()
-          .downcallHandle(
-              Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
-              FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
-              Linker.Option.firstVariadicArg(1));
   private final Set<String> seen = new HashSet<>();
 
   /** Does nothing on other systems. */
   static void start() {
-    if (SCHED_SETATTR != 0) {
+    if (TimeSlice.canBeChosen()) {
       Thread.ofPlatform().name("thread-classes").daemon().start(BackgroundThreads::keepLooking);
     }
   }
@@ -104,12 +75,13 @@ final class BackgroundThreads {
   private void classify(String id) {
     try {
       String stat = Files.readString(TASKS.toPath().resolve(id, "stat"), ISO_8859_1);
-      if (NAMES.matcher(stat).lookingAt() && field(stat, POLICY_FIELD) == SCHED_OTHER) {
+      if (NAMES.matcher(stat).lookingAt() && field(stat, POLICY_FIELD) == TimeSlice.SCHED_OTHER) {
         int added =
             stat.contains(MERGER)
                 ? MOST_NICENESS
                 : stat.contains(OPTIMISER) ? OPTIMISER_NICENESS : 0;
-        giveWay(Long.parseLong(id), Math.min(field(stat, NICENESS_FIELD) + added, MOST_NICENESS));
+        TimeSlice.giveWay(
+            Long.parseLong(id), Math.min(field(stat, NICENESS_FIELD) + added, MOST_NICENESS));
       }
     } catch (IOException _) {
       // The thread has ended.
@@ -118,19 +90,5 @@ final class BackgroundThreads {
 
   static int field(String stat, int index) {
     return Integer.parseInt(stat.substring(stat.lastIndexOf(") ") + 2).split(" ", -1)[index]);
-  }
-
-  /** If the kernel refuses, the thread stays as it is. */
-  private void giveWay(long threadId, int niceness) {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
-      attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
-      attributes.set(JAVA_INT, POLICY_AT, SCHED_BATCH);
-      attributes.set(JAVA_INT, NICENESS_AT, niceness);
-      attributes.set(JAVA_LONG, SLICE_AT, SLICE.toNanos());
-      long _ = (long) systemCall.invokeExact(SCHED_SETATTR, threadId, attributes, 0L);
-    } catch (Throwable e) {
-      throw new LinkageError("sched_setattr", e);
-    }
   }
 }

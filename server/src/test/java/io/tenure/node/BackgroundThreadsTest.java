@@ -2,6 +2,7 @@ package io.tenure.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.loop.TimeSlice;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ExecutorService;
@@ -23,7 +24,7 @@ class BackgroundThreadsTest {
 
       new BackgroundThreads().classifyNewThreads();
 
-      assertThat(policyOf(writer)).isEqualTo(BackgroundThreads.SCHED_BATCH);
+      assertThat(policyOf(writer)).isEqualTo(TimeSlice.SCHED_BATCH);
       assertThat(policyOf(loop)).isEqualTo(usualPolicy);
     }
   }

@@ -2,6 +2,7 @@ package io.tenure.raft.log;
 
 import io.tenure.kv.DiskException;
 import io.tenure.loop.Stopwatch;
+import io.tenure.loop.TimeSlice;
 import io.tenure.raft.FailureLatch;
 import io.tenure.raft.core.Entry;
 import java.io.IOException;
@@ -76,7 +77,11 @@ public final class NodeLog implements AutoCloseable {
     this.background = background;
     this.nanoTime = tuning.nanoTime;
     this.syncs = new GroupCommit(background, tuning.slowSync);
-    Thread writer = Thread.ofPlatform().name(node + "-raft-log").daemon().unstarted(this::run);
+    Thread writer =
+        Thread.ofPlatform()
+            .name(node + "-raft-log")
+            .daemon()
+            .unstarted(TimeSlice.inBriefSlices(this::run));
     this.requests = new Requests(writer, afterPass);
     writer.start();
   }
