@@ -41,6 +41,9 @@ record NodeCommands(
       // Each would otherwise start loops enough for the whole machine, and all would keep waking.
       command.add("-XX:ActiveProcessorCount=" + coresSeenBy(node));
     }
+    // Each JVM would otherwise have compilers for the whole machine. After a loss all of them
+    // compile at once, and took a quarter of the cores. See journal/failover-at-full-size.md.
+    command.add("-XX:CICompilerCount=" + compilers(availableCores(), nodes.size()));
     // A cluster on a developer's machine mostly idles, and should not take gigabytes for that.
     command.add("-Dtenure.heapReserveMib=0");
     // Native libraries are unpacked there, and a node that is killed leaves its copies behind.
@@ -137,8 +140,17 @@ record NodeCommands(
   }
 
   private long coresSeenBy(DevNode node) {
-    int cores = Runtime.getRuntime().availableProcessors();
+    int cores = availableCores();
     return node.has("host") ? Math.max(Math.min(cores, 2), cores / hostsBeside(node)) : cores;
+  }
+
+  private static int availableCores() {
+    return Runtime.getRuntime().availableProcessors();
+  }
+
+  /** About what a JVM chooses that has its share of the cores to itself. It needs at least two. */
+  static int compilers(int cores, int nodes) {
+    return Math.max(2, cores / nodes / 2);
   }
 
   private long hostsBeside(DevNode node) {

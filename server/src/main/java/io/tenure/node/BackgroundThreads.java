@@ -23,9 +23,8 @@ import java.util.regex.Pattern;
  *
  * <p>The merges of tables get only what others leave, since they may be minutes late.
  *
- * <p>The optimising compiler gets a smaller share too. It has most to do just after a start or a
- * loss, when calls need every core. It still runs at full speed on a core that is idle, and on a
- * full node its share is enough to finish. See journal/compiling-beside-calls.md.
+ * <p>The compilers must keep their share. Code that they have thrown away is slow until they are
+ * done, and the loops wait for locks that they hold. See journal/compiling-beside-calls.md.
  *
  * <p>The JVM and RocksDB start most of these threads, so they are found by name. See
  * journal/the-tail-at-peak.md.
@@ -35,11 +34,6 @@ final class BackgroundThreads {
       Pattern.compile(
           "\\d+ \\((ZWorker|C[12] Compiler|table-(writer|merger|reclaimer)|rocksdb:high|heap-pages)");
   private static final String MERGER = "(table-merger";
-  private static final String OPTIMISER = "(C2 Compiler";
-
-  /** Such a thread gets a tenth of what another gets on the same core. */
-  static final int OPTIMISER_NICENESS = 10;
-
   private static final int MOST_NICENESS = 19;
   private static final File TASKS = new File("/proc/self/task");
   private static final Duration LOOK_INTERVAL = Duration.ofSeconds(2);
@@ -76,10 +70,7 @@ final class BackgroundThreads {
     try {
       String stat = Files.readString(TASKS.toPath().resolve(id, "stat"), ISO_8859_1);
       if (NAMES.matcher(stat).lookingAt() && field(stat, POLICY_FIELD) == TimeSlice.SCHED_OTHER) {
-        int added =
-            stat.contains(MERGER)
-                ? MOST_NICENESS
-                : stat.contains(OPTIMISER) ? OPTIMISER_NICENESS : 0;
+        int added = stat.contains(MERGER) ? MOST_NICENESS : 0;
         TimeSlice.giveWay(
             Long.parseLong(id), Math.min(field(stat, NICENESS_FIELD) + added, MOST_NICENESS));
       }

@@ -30,7 +30,7 @@ class BackgroundThreadsTest {
   }
 
   @Test
-  void onlyTheOptimisingCompiler_getsASmallerShare() throws Exception {
+  void theCompilers_keepTheirShare() throws Exception {
     try (ExecutorService optimiser = threadNamed("C2 CompilerThread9");
         ExecutorService quick = threadNamed("C1 CompilerThread9")) {
       int usual = fieldOf(optimiser, BackgroundThreads.NICENESS_FIELD);
@@ -39,7 +39,7 @@ class BackgroundThreadsTest {
       new BackgroundThreads().classifyNewThreads();
 
       assertThat(fieldOf(optimiser, BackgroundThreads.NICENESS_FIELD))
-          .isEqualTo(Math.min(usual + BackgroundThreads.OPTIMISER_NICENESS, 19));
+          .isEqualTo(usual);
       assertThat(fieldOf(quick, BackgroundThreads.NICENESS_FIELD)).isEqualTo(usual);
     }
   }

@@ -15,7 +15,11 @@ public final class Json {
 
   /** Returns a parser that stands on the first token. */
   public static JsonParser open(byte[] bytes, int length) {
-    JsonParser json = FACTORY.createParser(ObjectReadContext.empty(), bytes, 0, length);
+    return open(bytes, 0, length);
+  }
+
+  public static JsonParser open(byte[] bytes, int from, int length) {
+    JsonParser json = FACTORY.createParser(ObjectReadContext.empty(), bytes, from, length);
     json.nextToken();
     return json;
   }

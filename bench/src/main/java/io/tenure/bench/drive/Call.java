@@ -1,6 +1,5 @@
 package io.tenure.bench.drive;
 
-import io.netty.channel.Channel;
 import io.tenure.bench.check.Ledger;
 import io.tenure.bench.workload.Request;
 import io.tenure.bench.workload.Type;
@@ -33,11 +32,11 @@ final class Call {
   boolean done;
   int seq;
 
-  /** The owner that an answer over HTTP named, in a run that has outages. */
+  /** The owner that an answer over HTTP named. */
   String answeredBy = "";
 
   /** The HTTP connection that is waiting for this call's answer, if any. */
-  Channel connection;
+  Link connection;
 
   Call(Request request, Ledger ledger, Owner owner, long dueNanos, long timeoutNanos) {
     this.request = request;

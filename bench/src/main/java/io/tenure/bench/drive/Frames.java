@@ -5,7 +5,6 @@ import static io.tenure.bench.check.Json.nextMember;
 import static io.tenure.bench.check.Json.number;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.buffer.ByteBuf;
 import io.tenure.bench.check.Json;
 import io.tenure.bench.check.Ledger;
 import io.tenure.bench.check.Ledgers;
@@ -16,6 +15,16 @@ import tools.jackson.core.JsonToken;
 
 /** Reads the frames that come down a lane's sockets, whose members may be in any order. */
 final class Frames {
+  private static final int MOST_SHOWN_BYTES = 300;
+
+  @SuppressWarnings("ArrayRecordComponent") // Never changed, and never compared.
+  private record Text(byte[] bytes, int from, int length) {
+    @Override
+    public String toString() {
+      return new String(bytes, from, Math.min(length, MOST_SHOWN_BYTES), UTF_8);
+    }
+  }
+
   private final Lane lane;
 
   private String kind;
@@ -30,7 +39,8 @@ final class Frames {
     this.lane = lane;
   }
 
-  void read(Socket socket, ByteBuf frame) {
+  void read(Socket socket, byte[] bytes, int from, int length) {
+    var frame = new Text(bytes, from, length);
     kind = "";
     seq = -1;
     ordinal = Ledger.UNKNOWN;
@@ -49,8 +59,8 @@ final class Frames {
     }
   }
 
-  private void readMembers(Socket socket, ByteBuf frame) {
-    try (JsonParser json = Json.open(lane.copyOf(frame), frame.readableBytes())) {
+  private void readMembers(Socket socket, Text frame) {
+    try (JsonParser json = Json.open(frame.bytes, frame.from, frame.length)) {
       expect(json, JsonToken.START_OBJECT);
       for (String name = nextMember(json); name != null; name = nextMember(json)) {
         switch (name) {
@@ -92,7 +102,7 @@ final class Frames {
     }
   }
 
-  private void act(Socket socket, ByteBuf frame) {
+  private void act(Socket socket, Text frame) {
     switch (kind) {
       case "hello" -> {
         socket.greeted();
@@ -111,14 +121,14 @@ final class Frames {
       case "result" -> finishResult(socket, frame);
       case "error" -> {
         require(call != null && retryable, frame);
-        lane.troubled(frame.toString(UTF_8));
+        lane.troubled(frame.toString());
         lane.retry(call, 0);
       }
       default -> require(!kind.isEmpty(), frame); // Kinds may be added to the protocol.
     }
   }
 
-  private void finishResult(Socket socket, ByteBuf frame) {
+  private void finishResult(Socket socket, Text frame) {
     if (call != null && !valueRead) {
       // The value came before the id that says how to read it.
       readMembers(socket, frame);
@@ -129,10 +139,9 @@ final class Frames {
     }
   }
 
-  private static void require(boolean condition, ByteBuf frame) {
+  private static void require(boolean condition, Text frame) {
     if (!condition) {
-      int shown = Math.min(frame.readableBytes(), 300);
-      throw new WrongAnswer("the frame " + frame.toString(frame.readerIndex(), shown, UTF_8));
+      throw new WrongAnswer("the frame " + frame);
     }
   }
 }

@@ -2,37 +2,21 @@ package io.tenure.bench.drive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.codec.http.HttpResponseDecoder;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.util.AsciiString;
 import io.tenure.bench.check.Json;
-import io.tenure.bench.check.Ledgers;
 import io.tenure.bench.check.WrongAnswer;
-import java.io.IOException;
 import java.net.URI;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 
 /** One HTTP/1.1 connection, with at most one call on it. */
-final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse> {
-  private static final AsciiString EPOCH = AsciiString.cached("tenure-epoch");
-  private static final AsciiString OWNER = AsciiString.cached("tenure-owner");
-
+final class HttpConnection implements Link.Listener {
   final URI edge;
 
   private final Lane lane;
   private final HttpPool pool;
-  private Channel channel;
+  private Link link;
   private Call call;
+  private boolean keepsPathOpen;
 
   HttpConnection(Lane lane, HttpPool pool) {
     this.lane = lane;
@@ -41,105 +25,97 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
   }
 
   void open(Call first, boolean keepsPathOpen) {
-    call = first;
-    HttpDecoderConfig config = new HttpDecoderConfig().setMaxChunkSize(1 << 20);
-    ChannelFuture connecting =
-        Transport.connect(
-            lane.loop(),
-            edge,
-            new HttpResponseDecoder(config),
-            new HttpObjectAggregator(Transport.LARGEST_ANSWER_BYTES),
-            this);
-    channel = connecting.channel();
-    connecting.addListener(
-        connected -> {
-          if (keepsPathOpen) {
-            Transport.keepPathOpen(channel);
-          }
-          if (!connected.isSuccess()) {
-            lane.troubled(edge + ": " + connected.cause());
-            lane.pools().balancer.refusedBy(edge);
-            // Later, or a dead edge with a long queue would be tried in one deep recursion.
-            lane.loop().execute(this::closed);
-          } else if (first.done) {
-            call = null;
-            pool.free(this);
-          } else {
-            send(first);
-          }
-        });
+    this.call = first;
+    this.keepsPathOpen = keepsPathOpen;
+    this.link = Link.open(lane, edge, this);
+  }
+
+  @Override
+  public void connected() {
+    if (keepsPathOpen) {
+      link.keepPathOpen();
+    }
+    if (call.done) {
+      call = null;
+      pool.free(this);
+    } else {
+      send(call);
+    }
   }
 
   void close() {
-    channel.close();
+    link.close();
   }
 
   void send(Call next) {
     call = next;
-    call.connection = channel;
-    ByteBuf request = channel.alloc().ioBuffer(512);
-    channel.writeAndFlush(lane.encoder().httpRequest(call, edge.getAuthority(), request));
+    call.connection = link;
+    link.write(lane.encoder().httpRequest(call, edge.getAuthority(), lane.scratch().out()));
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
-    if (call == null || response.decoderResult().isFailure()) {
-      context.close();
-      return;
+  public int read(byte[] bytes, int length) {
+    ResponseHead head;
+    try {
+      head = ResponseHead.parse(bytes, length);
+    } catch (NumberFormatException e) {
+      if (call != null) {
+        lane.wrong(call, e.getMessage());
+      }
+      throw e;
+    }
+    if (head == null || head.bodyLength > length - head.bodyAt) {
+      return 0;
+    } else if (call == null || head.bodyAt + head.bodyLength != length) {
+      throw new IllegalArgumentException("a response without a request, or without its length");
     }
     Call answered = call;
     answered.connection = null;
     call = null;
-    if (HttpUtil.isKeepAlive(response)) {
-      pool.free(this);
+    if (head.isLast) {
+      close();
     } else {
-      context.close();
+      pool.free(this);
     }
     try {
-      settle(answered, response);
-    } catch (WrongAnswer | JacksonException | NumberFormatException e) {
+      settle(answered, head, bytes);
+    } catch (WrongAnswer | JacksonException e) {
       lane.wrong(answered, e.getMessage());
     }
+    return length;
   }
 
-  private void settle(Call answered, FullHttpResponse response) {
-    ByteBuf body = response.content();
-    int status = response.status().code();
-    switch (status) {
+  private void settle(Call answered, ResponseHead head, byte[] bytes) {
+    switch (head.status) {
       case 200 -> {
+        answered.answeredBy = head.owner;
         for (Outage outage : lane.plan().outages()) {
-          answered.answeredBy = response.headers().get(OWNER, "");
-          outage.noteOwner(answered.request.object(), answered.answeredBy, lane.nowNanos());
+          outage.noteOwner(answered.request.object(), head.owner, lane.nowNanos());
         }
-        String epoch = response.headers().get(EPOCH);
-        try (JsonParser json = Json.open(lane.copyOf(body), body.readableBytes())) {
-          lane.answered(answered, json, epoch == null ? Ledgers.NO_EPOCH : Long.parseLong(epoch));
+        try (JsonParser json = Json.open(bytes, head.bodyAt, head.bodyLength)) {
+          lane.answered(answered, json, head.epoch);
         }
       }
       case 429, 502, 503, 504 -> {
-        lane.troubled(status + " " + body.toString(UTF_8));
-        lane.retry(answered, response.headers().getInt(HttpHeaderNames.RETRY_AFTER, 0) * 1000L);
+        lane.troubled(describe(head, bytes));
+        lane.retry(answered, head.retryAfterSeconds * 1000);
       }
-      default -> throw new WrongAnswer(status + " " + body.toString(UTF_8));
+      default -> throw new WrongAnswer(describe(head, bytes));
     }
   }
 
-  @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException)) {
-      lane.troubled(cause.toString());
-    }
-    context.close();
+  private static String describe(ResponseHead head, byte[] bytes) {
+    return head.status + " " + new String(bytes, head.bodyAt, head.bodyLength, UTF_8);
   }
 
   @Override
-  public void channelInactive(ChannelHandlerContext context) {
-    closed();
-  }
-
-  private void closed() {
+  public void closed(Throwable refusal) {
     if (lane.loop().isShuttingDown()) {
       return;
+    }
+    if (refusal != null) {
+      lane.troubled(edge + ": " + refusal);
+      lane.pools().balancer.refusedBy(edge);
     }
     pool.closed(this);
     if (call != null) {

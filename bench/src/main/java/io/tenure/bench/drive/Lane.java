@@ -1,6 +1,5 @@
 package io.tenure.bench.drive;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.tenure.bench.check.Answers;
 import io.tenure.bench.workload.Request;
@@ -39,7 +38,7 @@ final class Lane {
   private final Pools pools;
   private final List<Socket> sockets = new ArrayList<>();
   private final ArrayDeque<Call> byDeadline = new ArrayDeque<>();
-  private byte[] scratch = new byte[1 << 16];
+  private final Scratch scratch = new Scratch();
 
   Lane(
       Plan plan,
@@ -194,12 +193,7 @@ final class Lane {
     return byDeadline.isEmpty();
   }
 
-  /** The bytes, in an array that is good until the next call. */
-  byte[] copyOf(ByteBuf bytes) {
-    if (scratch.length < bytes.readableBytes()) {
-      scratch = new byte[bytes.readableBytes() * 2];
-    }
-    bytes.getBytes(bytes.readerIndex(), scratch, 0, bytes.readableBytes());
+  Scratch scratch() {
     return scratch;
   }
 

@@ -1,11 +1,5 @@
 package io.tenure.bench.drive;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.tenure.bench.check.Ledger;
 import io.tenure.bench.check.Subscription;
 import io.tenure.bench.report.Count;
@@ -19,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 
 /** One client's WebSocket. If it is lost, it connects again and resumes after its last event. */
-final class Socket {
+final class Socket implements WebSocketFraming.Listener {
   final Seat seat;
   final Type type;
   final Ledger ledger;
@@ -30,7 +24,7 @@ final class Socket {
   private final Map<Integer, Call> calls = new LinkedHashMap<>();
   private HttpPool pool;
   private URI edge;
-  private Channel channel;
+  private WebSocketFraming framing;
   private Runnable onFirstHello;
   private boolean greeted;
   private boolean left;
@@ -38,7 +32,6 @@ final class Socket {
   /** The calls that wait while it reconnects at once, or null. */
   private List<Call> held;
 
-  private boolean unflushed;
   private int lastId;
 
   Socket(Lane lane, Seat seat) {
@@ -69,7 +62,7 @@ final class Socket {
   /** Closes it for good, and returns whether it was ever greeted. */
   boolean leave() {
     left = true;
-    channel.close();
+    framing.close();
     return onFirstHello == null;
   }
 
@@ -82,22 +75,13 @@ final class Socket {
     edge = pool.edge();
     String path = "/v1/objects/" + plan.population().path(seat.object()) + query;
     String home = plan.geography().name(plan.population().home(seat.object()));
-    ChannelFuture connecting =
-        Transport.connectSocket(lane.loop(), edge, path, home, new Receiver());
-    connecting.addListener(
-        connected -> {
-          if (!connected.isSuccess()) {
-            lane.pools().balancer.refusedBy(edge);
-          }
-        });
-    channel = connecting.channel();
-    channel.closeFuture().addListener(_ -> closed());
+    framing = new WebSocketFraming(lane, edge, path, home, this);
   }
 
   /** Moves if the other clients of its edge have. */
   void followPool(Duration within) {
     if (!edge.equals(pool.edge())) {
-      lane.runWithin(within, channel::close);
+      lane.runWithin(within, framing::close);
     }
   }
 
@@ -124,18 +108,7 @@ final class Socket {
       return;
     }
     calls.put(++lastId, call);
-    ByteBuf frame = lane.encoder().socketFrame(call, lastId, channel.alloc().ioBuffer(256));
-    channel.write(new TextWebSocketFrame(frame));
-    if (!unflushed) {
-      // After the rest of this turn of the loop, so that a busy socket's calls share a packet.
-      unflushed = true;
-      lane.loop().execute(this::flush);
-    }
-  }
-
-  private void flush() {
-    unflushed = false;
-    channel.flush();
+    framing.sendText(lane.encoder().socketFrame(call, lastId, lane.scratch().out()));
   }
 
   /** The call that an answer belongs to, or null if there is none. */
@@ -143,9 +116,18 @@ final class Socket {
     return calls.remove(id);
   }
 
-  private void closed() {
+  @Override
+  public void text(byte[] bytes, int from, int length) {
+    lane.frames().read(this, bytes, from, length);
+  }
+
+  @Override
+  public void closed(Throwable refusal) {
     if (left || lane.loop().isShuttingDown()) {
       return;
+    }
+    if (refusal != null) {
+      lane.pools().balancer.refusedBy(edge);
     }
     if (greeted) {
       lane.recorder().count(Count.SOCKETS_LOST, lane.nowNanos());
@@ -161,19 +143,6 @@ final class Socket {
       again.run();
     } else {
       lane.runSoon(again);
-    }
-  }
-
-  private final class Receiver extends SimpleChannelInboundHandler<TextWebSocketFrame> {
-    @Override
-    protected void channelRead0(ChannelHandlerContext context, TextWebSocketFrame frame) {
-      lane.frames().read(Socket.this, frame.content());
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      lane.troubled(cause.toString());
-      context.close();
     }
   }
 }

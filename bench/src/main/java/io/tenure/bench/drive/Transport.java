@@ -24,7 +24,9 @@ import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Netty's set-up: epoll where there is one, whose timers are finer than a millisecond. */
@@ -32,7 +34,11 @@ public final class Transport {
   /** A snapshot of a board full of the largest shapes still fits. */
   static final int LARGEST_ANSWER_BYTES = 64 << 20;
 
-  private static final int KEEP_ALIVE_SECONDS = 15;
+  static final int KEEP_ALIVE_SECONDS = 15;
+  static final int CONNECT_MILLIS = 5000;
+
+  /** Tens of thousands of ports left in TIME_WAIT would starve the next run. */
+  static final int LINGER_SECONDS = 0;
 
   private static final int LOOPBACK_SOURCES = 4;
 
@@ -89,30 +95,44 @@ public final class Transport {
    * searching for 0.4 ms. A dead edge's clients would then make the generator late as they move. So
    * connections to an edge on this machine come from several loopback addresses.
    */
-  private static Bootstrap bootstrapFor(URI edge) {
+  static Optional<InetSocketAddress> sourceFor(URI edge) {
     if (!Epoll.isAvailable() || !edge.getHost().equals("127.0.0.1")) {
-      return new Bootstrap();
+      return Optional.empty();
     }
-    return new Bootstrap()
-        .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true)
-        .localAddress("127.0.0." + (1 + ThreadLocalRandom.current().nextInt(LOOPBACK_SOURCES)), 0);
+    int last = 1 + ThreadLocalRandom.current().nextInt(LOOPBACK_SOURCES);
+    return Optional.of(new InetSocketAddress("127.0.0." + last, 0));
+  }
+
+  private static Bootstrap bootstrapFor(URI edge) {
+    var bootstrap = new Bootstrap();
+    sourceFor(edge)
+        .ifPresent(
+            it ->
+                bootstrap.option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true).localAddress(it));
+    return bootstrap;
+  }
+
+  static boolean usesTls(URI edge) {
+    return edge.getScheme().equals("https");
+  }
+
+  static int portOf(URI edge) {
+    return edge.getPort() >= 0 ? edge.getPort() : usesTls(edge) ? 443 : 80;
   }
 
   public static ChannelFuture connect(EventLoop loop, URI edge, ChannelHandler... handlers) {
-    boolean usesTls = edge.getScheme().equals("https");
-    int port = edge.getPort() >= 0 ? edge.getPort() : usesTls ? 443 : 80;
+    int port = portOf(edge);
     return bootstrapFor(edge)
         .group(loop)
         .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
         .option(ChannelOption.TCP_NODELAY, true)
-        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 5000)
-        // Tens of thousands of ports left in TIME_WAIT would starve the next run.
-        .option(ChannelOption.SO_LINGER, 0)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+        .option(ChannelOption.SO_LINGER, LINGER_SECONDS)
         .handler(
             new ChannelInitializer<>() {
               @Override
               protected void initChannel(Channel channel) throws IOException {
-                if (usesTls) {
+                if (usesTls(edge)) {
                   channel
                       .pipeline()
                       .addLast(Credentials.current().newTlsHandler(channel.alloc(), edge, port));
