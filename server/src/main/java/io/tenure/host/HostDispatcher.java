@@ -2,6 +2,7 @@ package io.tenure.host;
 
 import com.google.protobuf.Message;
 import io.tenure.wire.Address;
+import io.tenure.wire.Answer;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
@@ -14,6 +15,7 @@ import io.tenure.wire.WakeUp;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalInt;
 
 /**
  * Puts several {@link Host}s behind one address, so that a process can use several cores. Each has
@@ -21,7 +23,7 @@ import java.util.List;
  */
 public record HostDispatcher(List<? extends Receiver> hosts, ResultRouter results)
     implements Receiver {
-  /** One that hands every batch's result to all loops. */
+  /** One that hands every result and answer to all loops. */
   public HostDispatcher(List<? extends Receiver> hosts) {
     this(hosts, new ResultRouter(hosts.size()));
   }
@@ -37,11 +39,8 @@ public record HostDispatcher(List<? extends Receiver> hosts, ResultRouter result
       case ClockReading reading ->
           hostOfShare(Math.floorMod(reading.getShare(), Shares.COUNT)).receive(from, message);
       case Ping _ -> hosts.getFirst().receive(from, message);
-      case BatchResult result ->
-          results
-              .loopOf(from, result)
-              .ifPresentOrElse(
-                  loop -> hosts.get(loop).receive(from, message), () -> tellAll(from, message));
+      case BatchResult result -> tell(results.loopOf(from, result), from, message);
+      case Answer answer -> tell(results.loopOf(answer), from, message);
       default -> tellAll(from, message);
     }
   }
@@ -76,6 +75,10 @@ public record HostDispatcher(List<? extends Receiver> hosts, ResultRouter result
         hosts.get(loop).receiveAll(from, own);
       }
     }
+  }
+
+  private void tell(OptionalInt loop, Address from, Message message) {
+    loop.ifPresentOrElse(it -> hosts.get(it).receive(from, message), () -> tellAll(from, message));
   }
 
   private void tellAll(Address from, Message message) {

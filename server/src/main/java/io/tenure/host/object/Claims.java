@@ -41,8 +41,10 @@ public final class Claims {
   /** A first claim may be put off for its name's proof, and a second for an heir. */
   private static final int PROMPT_REPEATS = 2;
 
-  /** About so many also start in one pass of the loop. */
   private static final int OBJECTS_PER_LOOK = 128;
+
+  /** An eighth of the messages that a busy loop takes from its mailbox between two such tasks. */
+  private static final int STARTS_PER_TASK = 32;
 
   record Wanted(
       Activation activation,
@@ -59,17 +61,21 @@ public final class Claims {
 
   private record Inherited(Activation activation, long batch) {}
 
-  /** One question that has not been answered yet. */
+  /** One question whose answer has not been worked through yet. */
   private static final class OpenLook {
     final List<Wanted> objects = new ArrayList<>();
     final BitSet voidShares = new BitSet(0);
     int names;
+
+    /** It lists the inherited leases and the forwards, in the order of the question. */
+    BatchResult answer;
+
+    int nextObject;
+    int nextListed;
   }
 
-  private record AnsweredLook(OpenLook look, BatchResult answer) {}
-
   private final Tenancy tenancy;
-  private final ArrayDeque<AnsweredLook> answers = new ArrayDeque<>(0);
+  private final ArrayDeque<OpenLook> answers = new ArrayDeque<>(0);
   private final Set<OpenLook> openLooks = new LinkedHashSet<>();
 
   private final Map<String, WaitingKeys> keysOfClaims = new HashMap<>();
@@ -84,7 +90,7 @@ public final class Claims {
   private final Map<String, Sent> underWay = new HashMap<>();
 
   private final ClaimQueue<Wanted> queue;
-  private int startedInPass;
+  private int startedInTask;
 
   Claims(Tenancy tenancy) {
     this.tenancy = tenancy;
@@ -238,50 +244,51 @@ public final class Claims {
   }
 
   /**
-   * A failover brings many answers at once. Only a few are taken in each pass of the loop, so that
-   * other objects' calls do not wait for them all. That is as safe as an answer that comes late.
+   * A failover brings many answers at once. A few objects start, and the next few only after all
+   * that the loop had to do by then. So they get all the time that running objects leave, and no
+   * call of those waits behind them. That is as safe as an answer that comes late.
    */
   private void inTurn(OpenLook look, BatchResult answer) {
-    answers.add(new AnsweredLook(look, answer));
-    takeAnswers();
+    look.answer = answer;
+    answers.add(look);
+    startSome();
   }
 
-  private void takeAnswers() {
-    while (!answers.isEmpty() && startedInPass < OBJECTS_PER_LOOK) {
-      if (startedInPass == 0) {
-        // A loop reads its sockets before it runs a timer, but not before it runs a further task.
-        tenancy.context().loop().after(1, this::beginPass);
+  private void startSome() {
+    while (!answers.isEmpty() && startedInTask < STARTS_PER_TASK) {
+      if (startedInTask++ == 0) {
+        tenancy.context().loop().execute(this::startFurther);
       }
-      AnsweredLook next = answers.remove();
-      startedInPass += next.look().objects.size();
-      answered(next.look(), next.answer());
+      OpenLook look = answers.element();
+      takeNextOf(look);
+      if (look.nextObject == look.objects.size()) {
+        answers.remove(look);
+        openLooks.remove(look);
+      }
     }
   }
 
-  private void beginPass() {
-    startedInPass = 0;
-    takeAnswers();
+  private void startFurther() {
+    startedInTask = 0;
+    startSome();
   }
 
-  /** The answer lists the inherited leases and the forwards, in the order of the question. */
-  private void answered(OpenLook look, BatchResult answer) {
+  private void takeNextOf(OpenLook look) {
+    BatchResult answer = look.answer;
     tenancy.reach(answer.getIndex());
-    int next = 0;
-    for (Wanted wanted : look.objects) {
-      Activation activation = wanted.activation();
-      boolean isListed =
-          next < answer.getClaimsCount()
-              && answer.getClaims(next).getObject().equals(activation.object);
-      ClaimResult grant = isListed ? answer.getClaims(next++) : null;
-      if (isListed && grant.getLease().getMovedTo() != 0) {
-        tenancy.decided(grant);
-      } else if (isListed && !look.voidShares.get(wanted.share()) && mayStartAtOnce(activation)) {
-        start(wanted, grant);
-      } else {
-        claimInLog(wanted);
-      }
+    Wanted wanted = look.objects.get(look.nextObject++);
+    Activation activation = wanted.activation();
+    boolean isListed =
+        look.nextListed < answer.getClaimsCount()
+            && answer.getClaims(look.nextListed).getObject().equals(activation.object);
+    ClaimResult grant = isListed ? answer.getClaims(look.nextListed++) : null;
+    if (isListed && grant.getLease().getMovedTo() != 0) {
+      tenancy.decided(grant);
+    } else if (isListed && !look.voidShares.get(wanted.share()) && mayStartAtOnce(activation)) {
+      start(wanted, grant);
+    } else {
+      claimInLog(wanted);
     }
-    openLooks.remove(look);
   }
 
   /**
