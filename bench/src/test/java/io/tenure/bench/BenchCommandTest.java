@@ -42,6 +42,16 @@ class BenchCommandTest {
   }
 
   @Test
+  void messagesLargerThanARead_arriveWhole() {
+    int status =
+        run(Flaw.NONE, "--set=payload.median=5000", "--set=payload.p99=100000");
+
+    assertThat(status).as("%s %s", out, err).isZero();
+    assertThat(report().successPercent()).isEqualTo(100);
+    assertThat(report().tally().get(Count.RETRIES)).isZero();
+  }
+
+  @Test
   void lostAnswersAndSockets_areRetriedUnderTheSameKey() {
     assertThat(run(Flaw.LOSES_ANSWERS)).as("%s", out).isZero();
 
