@@ -2,11 +2,15 @@ package io.tenure.loop;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 
 /**
- * A real loop. It has no thread of its own: a {@link Carrier} of its {@link LoopPool} runs it,
- * perhaps in turn with other loops. Tasks run one at a time and each sees what the earlier ones
+ * A real loop. It has no thread of its own: whichever {@link Carrier} of its {@link LoopPool} is
+ * free gives it a turn. Tasks run one at a time and each sees what the earlier ones
  * did, but they must not rely on <em>which</em> thread they are on, and must never wait for another
  * loop of the pool.
  *
@@ -14,12 +18,18 @@ import org.jctools.queues.MpscUnboundedArrayQueue;
  * The queue has no bound: whoever feeds it keeps count.
  */
 public class CarriedLoop implements SystemLoop, AutoCloseable {
-  /** Ends a thread that has lost its loops to another, without touching any of their state. */
+  /** Ends a thread that has lost its loop to another, without touching any of its state. */
   public static final class ThreadReplaced extends Error {
     public ThreadReplaced() {
       super(null, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
     }
   }
+
+  /** A turn ends after this. */
+  private static final long TURN_NANOS = 1_000_000;
+
+  /** Answering takes longer than reading, and a loop must not read more than it answers. */
+  private static final int TURN_PER_POLL = 4;
 
   private final LoopPool pool;
   private final Queue<Runnable> tasks = new MpscUnboundedArrayQueue<>(256);
@@ -30,13 +40,24 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
   /** If not null, it goes before the waiting tasks. */
   private Runnable nextTask;
 
+  /** Not null if a thread has been lost in a task. It goes before everything else. */
+  private Runnable rescue;
+
   /** Null for a loop without sockets. */
-  Poller poller;
+  private Polling polling;
 
-  /** It changes only while none of this loop's tasks runs. */
-  volatile Carrier carrier;
+  /** Set while the loop waits for a turn, or has one. Whoever sets it offers it to the pool. */
+  private final AtomicBoolean isTaken = new AtomicBoolean();
 
-  final Occupancy.Load load = new Occupancy.Load();
+  private final CountDownLatch dropped = new CountDownLatch(1);
+
+  /** Null between turns. */
+  private volatile Carrier carrier;
+
+  /** When it next needs a turn. This is known only while it is not taken. */
+  private volatile long dueNanos = Deadlines.far(System.nanoTime());
+
+  volatile long readySinceNanos;
 
   /** The subclass must call {@link #start} once it is built. */
   protected CarriedLoop(LoopPool pool) {
@@ -45,21 +66,22 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
 
   /** The poller is null for a loop without sockets. */
   protected final void start(Poller sockets) {
-    poller = sockets;
-    load.hasSockets = sockets != null;
-    pool.add(this);
+    polling = sockets == null ? null : new Polling(sockets, nanoTime());
+    pool.add(this, sockets);
+    offerUnlessTaken();
   }
 
   @Override
   public final long passNanos() {
-    return carrier.passNanos();
+    Carrier present = carrier;
+    return present == null ? nanoTime() : present.passNanos();
   }
 
   @Override
   public final void execute(Runnable task) {
     if (!isClosed) {
       tasks.add(task);
-      carrier.wake();
+      offerUnlessTaken();
     }
   }
 
@@ -73,7 +95,7 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
   public final void after(long delayNanos, Runnable task) {
     if (!isClosed) {
       timers.add(nanoTime(), delayNanos, task);
-      carrier.wake();
+      offerUnlessTaken();
     }
   }
 
@@ -85,12 +107,8 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
 
   /** Whether this thread may touch what belongs to the loop. */
   public final boolean isOn(Thread thread) {
-    return carrier.isOn(thread);
-  }
-
-  /** Whether its thread has long been in one pass, or been due to begin one. Any thread may ask. */
-  public final boolean isStuck() {
-    return carrier.isStuck();
+    Carrier present = carrier;
+    return present != null && present.isOn(thread);
   }
 
   /** Drops what is waiting, and waits for the task that is running, unless that is the caller. */
@@ -101,7 +119,17 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
 
   protected final void closeWithin(long patienceNanos) {
     isClosed = true;
-    pool.remove(this, patienceNanos);
+    if (polling != null) {
+      polling.poller.leaveWatch();
+    }
+    offerUnlessTaken();
+    try {
+      if (!isOn(Thread.currentThread())) {
+        boolean _ = dropped.await(patienceNanos, TimeUnit.NANOSECONDS);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** For a task of the loop. Runs one more before those that wait, but after the due timers. */
@@ -110,17 +138,26 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
     nextTask = task;
   }
 
-  /** For a task of the loop. Its pool counts this much more against sharing a thread with it. */
-  protected final void chargeExtra(long nanos) {
-    load.usedNanos += nanos;
+  /**
+   * For a task of a loop with sockets. Says how long it may leave them unread when it is busy.
+   *
+   * @param sharers how many loops share its kind of traffic evenly
+   * @param servesClients if so, the pool's work may wait for a poll that is about to happen anyway
+   */
+  protected final void pace(LongSupplier patienceNanos, int sharers, boolean servesClients) {
+    polling.allowPauses(patienceNanos, sharers, servesClients, nanoTime());
   }
 
   /**
-   * Moves this loop, and all that share its thread, to a new thread. The caller must have made sure
-   * that the old one is in a task of this loop, which it will leave by {@link ThreadReplaced}.
+   * Takes this loop from its thread. The caller must have made sure that the thread is in a task of
+   * this loop, which it will leave by {@link ThreadReplaced}.
    */
   protected final void replaceThread(Runnable firstTask) {
-    carrier.replaceThread(firstTask);
+    Carrier lost = carrier;
+    carrier = null;
+    rescue = firstTask;
+    pool.offer(this, nanoTime());
+    pool.replace(lost);
   }
 
   protected static void runTask(Runnable task) {
@@ -138,27 +175,65 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
     current.getUncaughtExceptionHandler().uncaughtException(current, bug);
   }
 
-  final boolean isClosed() {
-    return isClosed;
+  final boolean hasSockets() {
+    return polling != null;
   }
 
-  final boolean hasWork(long nowNanos) {
-    return !isClosed && (hasTasks() || timers.deadlineNanos(nowNanos + 1) - nowNanos <= 0);
+  /** For the pool's watch. */
+  final void announceSockets() {
+    polling.isAnnounced = true;
+    offerUnlessTaken();
   }
 
-  final boolean hasTasks() {
-    return nextTask != null || !tasks.isEmpty() || !lastTasks.isEmpty();
+  /** For the thread that has taken the pool's deadlines. A loop that is taken renews its own. */
+  final void offerIfDue(long nowNanos) {
+    if (isTaken.get()) {
+      return;
+    }
+    long due = dueNanos;
+    if (due - nowNanos > 0) {
+      pool.deadlines.add(due);
+    } else if (isTaken.compareAndSet(false, true)) {
+      pool.offer(this, nowNanos);
+    }
   }
 
-  /** When its next timer is due, or else {@code latestNanos}. */
-  final long deadlineNanos(long latestNanos) {
-    return timers.deadlineNanos(poller == null ? latestNanos : poller.deadlineNanos(latestNanos));
+  /** Reads the sockets if that is due, runs timers and tasks for a while, and ends the pass. */
+  final void takeTurn(Carrier next) {
+    carrier = next;
+    if (rescue != null) {
+      Runnable first = rescue;
+      rescue = null;
+      runTask(first);
+    }
+    long lengthNanos = TURN_NANOS;
+    if (polling != null && !isClosed) {
+      if (polling.pollIfDue(next.passNanos(), pool.deadlines)) {
+        lengthNanos = Math.max(lengthNanos, TURN_PER_POLL * polling.poller.servedNanos());
+        next.readClock();
+        // What was read goes on its way first, so that other threads can begin with it.
+        endPass();
+      }
+      polling.poller.queueDueTimers();
+    }
+    runSome(next, next.passNanos() + lengthNanos);
+    endPass();
+    if (isClosed) {
+      drop();
+    } else {
+      release(next.readClock());
+    }
   }
 
-  /** Runs timers and tasks until none is left or the time is up, and then ends its pass. */
-  final void runSome(Carrier clock, long untilNanos) {
+  private void offerUnlessTaken() {
+    if (!isTaken.get() && isTaken.compareAndSet(false, true)) {
+      pool.offer(this, nanoTime());
+    }
+  }
+
+  private void runSome(Carrier clock, long untilNanos) {
     long nowNanos = clock.passNanos();
-    while (!isClosed) {
+    while (!isClosed && nowNanos - untilNanos <= 0) {
       timers.admit();
       Runnable due;
       while (!isClosed && (due = timers.pollDue(nowNanos)) != null) {
@@ -171,25 +246,46 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
       }
       runTask(task);
       nowNanos = clock.readClock();
-      if (nowNanos - untilNanos > 0) {
-        break;
-      }
     }
-    endPass();
   }
 
   /** What these tasks leave for the end of the pass waits until the loop has had another turn. */
-  final void endPass() {
+  private void endPass() {
     for (int left = lastTasks.size(); left > 0 && !isClosed; left--) {
       runTask(lastTasks.remove());
     }
   }
 
-  /** For a loop that is closed, and no longer carried. */
-  final void dropAll() {
+  private void release(long nowNanos) {
+    long latestNanos = Deadlines.far(nowNanos);
+    long due =
+        timers.deadlineNanos(
+            polling == null ? latestNanos : polling.deadlineNanos(nowNanos, latestNanos));
+    if (polling == null || polling.poller.canShareWatch()) {
+      carrier = null;
+    }
+    if (nextTask != null || !lastTasks.isEmpty() || due - nowNanos <= 0) {
+      pool.offer(this, nowNanos);
+      return;
+    }
+    dueNanos = due;
+    isTaken.set(false);
+    // Whoever adds work from here on finds the loop free; what was added before is seen here.
+    pool.deadlines.add(due);
+    boolean hasInput = polling != null && polling.isAnnounced;
+    if (!tasks.isEmpty() || timers.hasUnadmitted() || hasInput || isClosed) {
+      offerUnlessTaken();
+    }
+  }
+
+  /** It stays taken for good. */
+  private void drop() {
     tasks.clear();
     lastTasks.clear();
     timers.clear();
     nextTask = null;
+    carrier = null;
+    pool.remove(this);
+    dropped.countDown();
   }
 }

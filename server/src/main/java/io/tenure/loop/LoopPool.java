@@ -1,46 +1,76 @@
 package io.tenure.loop;
 
-import io.tenure.loop.Occupancy.Load;
-import io.tenure.loop.Occupancy.Moves;
-import io.tenure.loop.Occupancy.Neighbour;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.Condition;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.Deque;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
- * Runs loops on as few threads as keep up with them. A thread that serves a request now and then
- * wakes for each, with cold caches, so a moderate load is much cheaper on few.
+ * Runs loops on as few threads as keep up with them. Any thread that is awake gives a turn to any
+ * loop that is ready, so work that passes from loop to loop wakes nobody. A further thread is
+ * called only when a loop has had to wait. See journal/sharing-threads.md.
  *
- * <p>It widens quickly and narrows slowly, since only the first mistake makes anybody wait. Each
- * thread judges its own {@link Occupancy} between two passes, so an idle pool does not wake for
- * this. All threads are daemons.
+ * <p>Threads that are awake see to timers and sockets between their turns. Of those that rest, one
+ * waits in the {@link Watch}, and the last one to have come to rest wakes for the next deadline.
+ * The {@link Lookout} notices when all that are awake are held up. So a task that blocks keeps its
+ * own loop waiting, and the others for some milliseconds at most. All threads are daemons.
  */
 public final class LoopPool {
-  private static final long BLOCKED_NANOS = Duration.ofMillis(5).toNanos();
+  /** A loop that has been ready for so long is worth the waking of another thread. */
+  private static final long HELP_AFTER_NANOS = Long.getLong("help", 300) * 1000;
+  private static final boolean ONBEAT = Boolean.getBoolean("onbeat");
+
+  /** Busy threads look at the quiet loops' sockets about this often. */
+  private static final long LOOK_NANOS = 250_000;
+
+  /** No turn takes so long unless something holds it up. */
+  private static final long HELD_UP_NANOS = Duration.ofMillis(2).toNanos();
 
   private final String name;
-  private final int mostThreads;
+  private final int cores;
   private final BiConsumer<String, Runnable> threads;
-  private final List<Carrier> carriers = new CopyOnWriteArrayList<>();
-  private final ReentrantLock lock = new ReentrantLock();
-  private final Condition dropped = lock.newCondition();
 
-  /** Its threads have this name, and a number if there may be several. */
-  public LoopPool(String name, int mostThreads) {
-    this(name, mostThreads, (it, work) -> Thread.ofPlatform().name(it).daemon().start(work));
+  private final Queue<CarriedLoop> ready = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger awake = new AtomicInteger();
+  private final Deque<Carrier> spares = new ConcurrentLinkedDeque<>();
+
+  /** The thread that may use the watch. It is asleep there, or else just looking. */
+  private final AtomicReference<Carrier> watcher = new AtomicReference<>();
+
+  private final Carrier looker = new Carrier(this);
+  private volatile long watcherDueNanos;
+  private volatile long lookedNanos;
+  private volatile long calledNanos = System.nanoTime();
+
+  /** Those with sockets come first. This and the next three change under the pool's monitor. */
+  private volatile CarriedLoop[] loops = {};
+
+  /** Null if no loop has sockets. */
+  private volatile Watch watch;
+
+  /** Null while there has been only one loop. */
+  private volatile Lookout lookout;
+
+  private int carriers;
+
+  final Deadlines deadlines = new Deadlines();
+
+  /** Unless some are held up, no more threads work at once than it is given cores. */
+  public LoopPool(String name, int cores) {
+    this(name, cores, (it, work) -> Thread.ofPlatform().name(it).daemon().start(work));
   }
 
   /** {@code threads} starts a thread of the given name. */
-  public LoopPool(String name, int mostThreads, BiConsumer<String, Runnable> threads) {
+  public LoopPool(String name, int cores, BiConsumer<String, Runnable> threads) {
     this.name = name;
-    this.mostThreads = mostThreads;
+    this.cores = cores;
     this.threads = threads;
   }
 
@@ -50,168 +80,204 @@ public final class LoopPool {
     return loop;
   }
 
-  /**
-   * For a pool whose tasks may block, and whose loops have no sockets. A thread that has been in
-   * one task for some milliseconds is left to that task's loop, and its other loops get a new
-   * thread, however many there are. Any thread may call this, and some thread should do so often.
-   */
-  public void freeBlockedLoops() {
-    for (Carrier carrier : carriers) {
-      if (carrier.isHeldUpFor(BLOCKED_NANOS)) {
-        locked(() -> freeOthersOf(carrier));
+  synchronized void add(CarriedLoop loop, Poller sockets) {
+    loops =
+        Stream.concat(Arrays.stream(loops), Stream.of(loop))
+            .sorted(Comparator.comparing(it -> !it.hasSockets()))
+            .toArray(CarriedLoop[]::new);
+    if (sockets != null) {
+      watch = watch != null ? watch : sockets.newWatch();
+      sockets.join(watch, loop::announceSockets);
+      callWatcher();
+    }
+    if (lookout == null && loops.length > 1) {
+      lookout = new Lookout(this, name + "-lookout");
+      lookout.start();
+    }
+    if (carriers == 0) {
+      startCarrier();
+    }
+  }
+
+  synchronized void remove(CarriedLoop loop) {
+    loops = Arrays.stream(loops).filter(it -> !it.equals(loop)).toArray(CarriedLoop[]::new);
+  }
+
+  /** The loop is ready, and nobody else has it. Any thread may call this. */
+  void offer(CarriedLoop loop, long nowNanos) {
+    loop.readySinceNanos = nowNanos;
+    ready.add(loop);
+    // A thread that is coming to rest looks at the queue once it no longer counts as awake.
+    if (awake.get() == 0 && !deadlines.isBeatJustAfter(nowNanos)) {
+      callWatcher();
+    }
+  }
+
+  /** For a thread between two turns. Returns null if no loop is ready. */
+  CarriedLoop next(long nowNanos) {
+    if (deadlines.takeIfDue(nowNanos)) {
+      for (CarriedLoop loop : loops) {
+        loop.offerIfDue(nowNanos);
+      }
+    }
+    CarriedLoop loop = ready.poll();
+    if (loop != null) {
+      lookIfDue(nowNanos);
+      if (hasWaited(HELP_AFTER_NANOS, nowNanos) && awake.get() < cores) {
+        callHelp(nowNanos);
+      }
+    }
+    return loop;
+  }
+
+  void noteTurn(long tookNanos) {
+    Lookout present = lookout;
+    if (tookNanos > HELD_UP_NANOS && present != null) {
+      present.alert();
+    }
+  }
+
+  /** For the lookout. Returns whether work has been left waiting. */
+  boolean relieve(long nowNanos) {
+    long lateNanos = HELD_UP_NANOS / 2;
+    boolean isUnwatched = watch != null && watcher.get() == null;
+    boolean isNeglected =
+        hasWaited(lateNanos, nowNanos)
+            || nowNanos - deadlines.nextNanos() > lateNanos
+            || (isUnwatched && nowNanos - lookedNanos > lateNanos);
+    if (isNeglected) {
+      callHelp(nowNanos);
+    }
+    return isNeglected;
+  }
+
+  /** For a thread that has found no loop ready. Returns false if it is to end. */
+  boolean rest(Carrier carrier) {
+    if (loops.length == 0 && end()) {
+      return false;
+    }
+    carrier.prepareToRest();
+    if (watcher.compareAndSet(null, carrier)) {
+      restInWatch(carrier);
+    } else {
+      restAsSpare(carrier);
+    }
+    return true;
+  }
+
+  /** For any thread. The carrier is in a task from which it will not come back. */
+  synchronized void replace(Carrier carrier) {
+    carrier.forget();
+    carriers--;
+    // Its successor counts as awake first, so that the pool is never left without a thread.
+    startCarrier();
+    awake.decrementAndGet();
+  }
+
+  private void restInWatch(Carrier carrier) {
+    long farNanos = Deadlines.far(carrier.passNanos());
+    watcherDueNanos = farNanos;
+    long dueNanos = awake.decrementAndGet() == 0 ? deadlines.nextNanos() : farNanos;
+    if (ONBEAT && dueNanos == farNanos && deadlines.beatNanos() - carrier.passNanos() > 0) dueNanos = deadlines.beatNanos();
+    watcherDueNanos = dueNanos;
+    Watch sockets = watch;
+    if (mayRest()) {
+      carrier.sleep(sockets, dueNanos);
+    }
+    awake.incrementAndGet();
+    leaveWatch(sockets, carrier.readClock());
+  }
+
+  private void restAsSpare(Carrier carrier) {
+    spares.push(carrier);
+    boolean isLast = awake.decrementAndGet() == 0;
+    long dueNanos = deadlines.nextNanos();
+    boolean mustWake = isLast && dueNanos - watcherDueNanos < 0;
+    if (mayRest()) {
+      carrier.sleep(null, mustWake ? dueNanos : Deadlines.far(carrier.passNanos()));
+    }
+    awake.incrementAndGet();
+    spares.remove(carrier);
+  }
+
+  private boolean mayRest() {
+    return ready.isEmpty() && loops.length > 0;
+  }
+
+  private void lookIfDue(long nowNanos) {
+    Watch sockets = watch;
+    if (sockets != null
+        && nowNanos - lookedNanos > LOOK_NANOS
+        && watcher.get() == null
+        && watcher.compareAndSet(null, looker)) {
+      sockets.look();
+      leaveWatch(sockets, nowNanos);
+    }
+  }
+
+  private void leaveWatch(Watch sockets, long nowNanos) {
+    if (sockets != null) {
+      sockets.announce();
+    }
+    lookedNanos = nowNanos;
+    watcher.set(null);
+  }
+
+  private boolean hasWaited(long nanos, long nowNanos) {
+    CarriedLoop first = ready.peek();
+    return first != null && nowNanos - first.readySinceNanos > nanos;
+  }
+
+  /** One thread at a time, since the last one that was called may still be on its way. */
+  private void callHelp(long nowNanos) {
+    if (nowNanos - calledNanos > HELP_AFTER_NANOS) {
+      calledNanos = nowNanos;
+      if (!callWatcher() && !callSpare()) {
+        startCarrierIfOfUse();
       }
     }
   }
 
-  private void freeOthersOf(Carrier carrier) {
-    CarriedLoop blocker = carrier.takeBlocker(BLOCKED_NANOS);
-    if (blocker != null) {
-      List<CarriedLoop> others = new ArrayList<>(carrier.assigned());
-      others.remove(blocker);
-      carrier.assign(List.of(blocker));
-      startCarrier(others);
+  private boolean callWatcher() {
+    Carrier resting = watcher.get();
+    return resting != null && !resting.equals(looker) && resting.call();
+  }
+
+  private boolean callSpare() {
+    Carrier resting = spares.poll();
+    return resting != null && resting.call();
+  }
+
+  private synchronized void startCarrierIfOfUse() {
+    if (carriers < loops.length) {
+      startCarrier();
     }
   }
 
-  void add(CarriedLoop loop) {
-    locked(
-        () -> {
-          long nowNanos = System.nanoTime();
-          sharersBeside(null).stream()
-              .filter(_ -> canShare(loop))
-              .min(Comparator.comparingDouble(it -> asNeighbour(it, nowNanos).share()))
-              .ifPresentOrElse(calmest -> join(calmest, loop), () -> startCarrier(List.of(loop)));
-        });
+  private void startCarrier() {
+    awake.incrementAndGet();
+    String threadName = carriers++ == 0 ? name : name + "-" + carriers;
+    threads.accept(threadName, new Carrier(this)::carry);
   }
 
-  /** For a loop that has been closed. Returns once its thread has let it go. */
-  void remove(CarriedLoop loop, long patienceNanos) {
-    lock.lock();
-    try {
-      loop.carrier.wakeAtOnce();
-      long leftNanos = Math.min(patienceNanos, TimeUnit.DAYS.toNanos(365));
-      while (leftNanos > 0
-          && !loop.isOn(Thread.currentThread())
-          && loop.carrier.assigned().contains(loop)) {
-        leftNanos = dropped.awaitNanos(leftNanos);
+  /** Returns false if a loop has been added meanwhile. */
+  private synchronized boolean end() {
+    if (loops.length > 0) {
+      return false;
+    }
+    awake.decrementAndGet();
+    callWatcher();
+    spares.forEach(Carrier::call);
+    if (--carriers == 0) {
+      if (watch != null) {
+        watch.close();
       }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    } finally {
-      lock.unlock();
-    }
-  }
-
-  /** For the carrier's thread, which has found the loop closed. */
-  void drop(Carrier carrier, CarriedLoop loop) {
-    locked(
-        () -> {
-          takeFrom(carrier, List.of(loop));
-          loop.dropAll();
-          dropped.signalAll();
-        });
-  }
-
-  /** Returns once whoever is moving loops has finished. */
-  void awaitChange() {
-    locked(() -> {});
-  }
-
-  boolean hasSeveralThreads() {
-    return carriers.size() > 1;
-  }
-
-  void startThread(String threadName, Runnable work) {
-    threads.accept(threadName, work);
-  }
-
-  /** For the carrier's thread, between two passes. */
-  void review(Carrier carrier, long nowNanos) {
-    if (carrier.occupancy.isReviewDue(nowNanos)) {
-      locked(() -> moveLoopsOf(carrier, nowNanos));
-    }
-  }
-
-  private void moveLoopsOf(Carrier carrier, long nowNanos) {
-    List<CarriedLoop> loops = carrier.assigned();
-    List<Carrier> others = canShare(carrier) ? sharersBeside(carrier) : List.of();
-    List<Neighbour> neighbours = others.stream().map(it -> asNeighbour(it, nowNanos)).toList();
-    boolean mayWiden = carriers.size() < mostThreads;
-    Moves moves = carrier.occupancy.review(loadsOf(loops), neighbours, mayWiden, nowNanos);
-    List<CarriedLoop> parting = new ArrayList<>();
-    for (CarriedLoop loop : loops) {
-      Integer other = moves.toOthers().get(loop.load);
-      if (other != null) {
-        takeFrom(carrier, List.of(loop));
-        join(others.get(other), loop);
-      } else if (moves.toNewThread().contains(loop.load)) {
-        parting.add(loop);
+      if (lookout != null) {
+        lookout.close();
       }
+      watch = null;
+      lookout = null;
     }
-    if (!parting.isEmpty()) {
-      takeFrom(carrier, parting);
-      startCarrier(parting);
-    }
-  }
-
-  private static Neighbour asNeighbour(Carrier carrier, long nowNanos) {
-    var reviewed = Neighbour.of(loadsOf(carrier.assigned()));
-    return carrier.occupancy.isReviewOverdue(nowNanos)
-        ? new Neighbour(carrier.isAwake() ? 1 : 0, reviewed.hasSockets())
-        : reviewed;
-  }
-
-  private static List<Load> loadsOf(List<CarriedLoop> loops) {
-    return loops.stream().map(loop -> loop.load).toList();
-  }
-
-  private static boolean canShare(CarriedLoop loop) {
-    return loop.poller == null || loop.poller.canShareThread();
-  }
-
-  private static boolean canShare(Carrier carrier) {
-    return carrier.assigned().stream().allMatch(LoopPool::canShare);
-  }
-
-  private List<Carrier> sharersBeside(Carrier except) {
-    return carriers.stream().filter(it -> !it.equals(except) && canShare(it)).toList();
-  }
-
-  private void takeFrom(Carrier carrier, List<CarriedLoop> leaving) {
-    carrier.stopWatching();
-    List<CarriedLoop> staying = new ArrayList<>(carrier.assigned());
-    staying.removeAll(leaving);
-    carrier.assign(staying);
-    if (staying.isEmpty()) {
-      carriers.remove(carrier);
-    }
-  }
-
-  private static void join(Carrier carrier, CarriedLoop arriving) {
-    carrier.assign(Stream.concat(carrier.assigned().stream(), Stream.of(arriving)).toList());
-  }
-
-  private void startCarrier(List<CarriedLoop> loops) {
-    var carrier = new Carrier(this, unusedName());
-    carriers.add(carrier);
-    carrier.assign(loops);
-    carrier.replaceThread(() -> {});
-  }
-
-  private String unusedName() {
-    return Stream.iterate(0, number -> number + 1)
-        .map(number -> mostThreads == 1 && number == 0 ? name : name + "-" + number)
-        .filter(it -> carriers.stream().noneMatch(carrier -> carrier.name().equals(it)))
-        .findFirst()
-        .orElseThrow();
-  }
-
-  private void locked(Runnable change) {
-    lock.lock();
-    try {
-      change.run();
-    } finally {
-      lock.unlock();
-    }
+    return true;
   }
 }

@@ -42,6 +42,11 @@ final class Timers {
     }
   }
 
+  /** Any thread may ask. */
+  boolean hasUnadmitted() {
+    return !added.isEmpty();
+  }
+
   /** Returns null if none is due. */
   Runnable pollDue(long nowNanos) {
     Timer first = byDeadline.peek();

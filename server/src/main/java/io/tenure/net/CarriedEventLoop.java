@@ -20,7 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * A {@link NettyLoop} as Netty sees it. Netty's own {@code ManualIoEventLoop} cannot change its
- * thread, which a loop does when the load changes, and when a turn keeps the old one.
+ * thread, which a loop may do with every turn.
  */
 final class CarriedEventLoop extends AbstractScheduledEventExecutor implements IoEventLoop {
   /** Closing a channel takes a few tasks, each of which asks for the next. */
@@ -45,7 +45,7 @@ final class CarriedEventLoop extends AbstractScheduledEventExecutor implements I
     return isSooner ? ownNanos + ticker().initialNanoTime() : latestNanos;
   }
 
-  long ownTimeOf(long systemNanos) {
+  private long ownTimeOf(long systemNanos) {
     return systemNanos - ticker().initialNanoTime();
   }
 
@@ -123,7 +123,7 @@ final class CarriedEventLoop extends AbstractScheduledEventExecutor implements I
     return sockets.handler.getClass().equals(type);
   }
 
-  /** Closes all channels and ends, without a quiet period. The loop must not share its thread. */
+  /** Closes all channels and ends, without a quiet period. */
   @Override
   public Future<?> shutdownGracefully(long quietPeriod, long timeout, TimeUnit unit) {
     if (isShuttingDown.compareAndSet(false, true)) {

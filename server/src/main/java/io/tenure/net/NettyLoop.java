@@ -9,13 +9,11 @@ import java.util.function.LongSupplier;
 /** A loop with sockets, which protocol logic shares with the Netty handlers that serve them. */
 public final class NettyLoop extends CarriedLoop {
   private final CarriedEventLoop events;
-  private final SocketPoller sockets;
 
   NettyLoop(LoopPool pool, IoEventLoopGroup group) {
     super(pool);
     events = new CarriedEventLoop(this, group);
-    sockets = events.sockets;
-    start(sockets);
+    start(events.sockets);
   }
 
   /** For an event loop that {@link Sockets} has made. */
@@ -28,14 +26,8 @@ public final class NettyLoop extends CarriedLoop {
     return events;
   }
 
-  /**
-   * Says how long the loop, when it is busy, may leave its sockets unread. That is asked on the
-   * loop.
-   *
-   * @param servesClients if so, its thread's timers and tasks may wait for a poll that is under a
-   *     millisecond away. Answers then go out in the same pass in which it reads.
-   */
-  public void allowPauses(LongSupplier patienceNanos, boolean servesClients) {
-    execute(() -> sockets.allowPauses(patienceNanos, servesClients));
+  /** Any thread may call this. The patience is asked for on the loop. See {@link #pace}. */
+  public void allowPauses(LongSupplier patienceNanos, int sharers, boolean servesClients) {
+    execute(() -> pace(patienceNanos, sharers, servesClients));
   }
 }

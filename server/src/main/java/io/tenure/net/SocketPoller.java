@@ -1,49 +1,40 @@
 package io.tenure.net;
 
-import io.netty.channel.IoEvent;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
-import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.unix.FileDescriptor;
 import io.tenure.loop.Poller;
+import io.tenure.loop.Watch;
 import java.lang.reflect.Field;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.LongSupplier;
 
-/**
- * One loop's sockets: epoll where there is one, and NIO elsewhere. An epoll can watch another, so
- * one thread can wait for the sockets of several loops, and none of them has to move.
- */
+/** One loop's sockets: epoll where there is one, and NIO elsewhere. */
 final class SocketPoller implements Poller {
   final IoHandler handler;
 
   private final CarriedEventLoop events;
-  private final Context context = new Context();
-  private final List<IoRegistration> watched = new ArrayList<>();
+  private final PollContext context = new PollContext();
 
-  /** This poller, as something that another can watch. Null without epoll. */
-  private final Readiness readiness;
+  /** Null without epoll. */
+  private final FileDescriptor descriptor;
 
-  private LongSupplier patienceNanos = () -> 0;
-  private boolean servesClients;
-  private long servedNanos;
+  /** Null without epoll. */
+  private volatile EpollWatch.Member member;
+
+  private Runnable onReady;
 
   SocketPoller(CarriedEventLoop events) {
     this.events = events;
     if (Epoll.isAvailable()) {
       IoHandler epoll = EpollIoHandler.newFactory().newHandler(events);
       handler = new DirectIo(epoll);
-      readiness = new Readiness(descriptorOf(epoll));
+      descriptor = descriptorOf(epoll);
     } else {
       handler = NioIoHandler.newFactory().newHandler(events);
-      readiness = null;
+      descriptor = null;
     }
     handler.initialize();
   }
@@ -59,79 +50,50 @@ final class SocketPoller implements Poller {
     }
   }
 
-  void allowPauses(LongSupplier patienceNanos, boolean servesClients) {
-    this.patienceNanos = patienceNanos;
-    this.servesClients = servesClients;
-  }
-
   IoRegistration register(IoHandle handle) throws Exception {
     return new IdleRegistration(handler.register(handle));
   }
 
   @Override
   public int pollNow() {
-    return run(null);
-  }
-
-  @Override
-  public int poll(Sleep sleep) {
-    return run(sleep);
-  }
-
-  private int run(Sleep sleep) {
-    context.sleep = sleep;
-    servedNanos = 0;
-    return handler.run(context);
-  }
-
-  @Override
-  public void wake() {
-    handler.wakeup();
+    return context.run(handler, /* sleep= */ null);
   }
 
   @Override
   public long servedNanos() {
-    return servedNanos;
+    return context.servedNanos();
   }
 
   @Override
-  public long patienceNanos() {
-    return patienceNanos.getAsLong();
+  public Watch newWatch() {
+    return canShareWatch() ? new EpollWatch() : new OwnWatch();
   }
 
   @Override
-  public boolean servesClients() {
-    return servesClients;
+  public boolean canShareWatch() {
+    return descriptor != null;
   }
 
   @Override
-  public boolean canShareThread() {
-    return readiness != null;
-  }
-
-  @Override
-  public void watch(Poller other) {
-    try {
-      IoRegistration registration = handler.register(((SocketPoller) other).readiness);
-      watched.add(registration);
-      registration.submit(EpollIoOps.EPOLLIN);
-    } catch (Exception e) {
-      throw new IllegalStateException("cannot watch another loop's sockets", e);
+  public void join(Watch watch, Runnable onReady) {
+    this.onReady = onReady;
+    if (watch instanceof EpollWatch shared) {
+      member = shared.add(descriptor, onReady);
     }
   }
 
   @Override
-  public void watchNone() {
-    watched.forEach(IoRegistration::cancel);
-    watched.clear();
+  public void rearm() {
+    if (member != null) {
+      member.rearm();
+    }
   }
 
   @Override
-  public boolean takeReadiness() {
-    boolean wasReady = readiness.isReady;
-    readiness.isReady = false;
-    servedNanos = 0;
-    return wasReady;
+  public void leaveWatch() {
+    if (member != null) {
+      member.leave();
+    }
   }
 
   @Override
@@ -144,57 +106,32 @@ final class SocketPoller implements Poller {
     events.queueDueTimers();
   }
 
-  private static final class Readiness implements EpollIoHandle {
-    private final FileDescriptor epoll;
-    boolean isReady;
+  /** One selector cannot watch another, so the loop's only thread waits in the loop's own. */
+  private final class OwnWatch implements Watch {
+    @Override
+    public void await(Sleep sleep) {
+      context.run(handler, sleep);
+    }
 
-    Readiness(FileDescriptor epoll) {
-      this.epoll = epoll;
+    /** Its handlers have run already, but may have set timers. */
+    @Override
+    public void announce() {
+      onReady.run();
     }
 
     @Override
-    public FileDescriptor fd() {
-      return epoll;
+    public void look() {
+      // Being announced is enough to make the loop poll.
     }
 
     @Override
-    public void handle(IoRegistration registration, IoEvent event) {
-      isReady = true;
+    public void wake() {
+      handler.wakeup();
     }
 
     @Override
     public void close() {
-      // The descriptor belongs to its own handler.
-    }
-  }
-
-  private final class Context implements IoHandlerContext {
-    /** Null if the poll must not wait. */
-    Sleep sleep;
-
-    @Override
-    public boolean canBlock() {
-      return sleep != null && sleep.mayGoOn();
-    }
-
-    @Override
-    public long delayNanos(long ignoredNanos) {
-      return sleep == null ? 0 : Math.max(1, sleep.deadlineNanos() - System.nanoTime());
-    }
-
-    @Override
-    public long deadlineNanos() {
-      return sleep == null ? -1 : events.ownTimeOf(sleep.deadlineNanos());
-    }
-
-    @Override
-    public boolean shouldReportActiveIoTime() {
-      return true;
-    }
-
-    @Override
-    public void reportActiveIoTime(long nanos) {
-      servedNanos += nanos;
+      // The selector belongs to the loop.
     }
   }
 }

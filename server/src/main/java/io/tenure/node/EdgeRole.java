@@ -42,7 +42,7 @@ final class EdgeRole {
       Address address = Address.edgeLane(wiring.self.getId(), i);
       Lane lane = wiring.start(address, loop, context -> new Lane(context, hints, budgets));
       lanes.put(loop.events(), lane);
-      loop.allowPauses(lane::patienceNanos, /* servesClients= */ true);
+      loop.allowPauses(lane::patienceNanos, sockets.httpThreads, /* servesClients= */ true);
     }
     drainer = HttpServer.start(http, loops, lanes, budgets, YjsProtocol::new, node, wiring.meters);
   }

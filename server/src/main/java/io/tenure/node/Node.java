@@ -107,7 +107,8 @@ final class Node implements NodeControls {
     if (options.noDetours) {
       transport.forbidDetours();
     }
-    NettyLoop.of(links).allowPauses(transport::patienceNanos, /* servesClients= */ false);
+    NettyLoop.of(links)
+        .allowPauses(transport::patienceNanos, /* sharers= */ 1, /* servesClients= */ false);
     StallRecorder.start(folder.stallLog(), meters);
     TelemetryOptions telemetry = options.telemetry;
     traceExport = telemetry.traceExport(self);
@@ -171,7 +172,7 @@ final class Node implements NodeControls {
                     catchUp::isCatchingUp));
     code.ifPresent(it -> reloader.watch(it::reload));
     if (options.has(Role.STORE) || options.has(Role.COORDINATOR)) {
-      replicas = Optional.of(new ReplicaRoles(options, wiring, folder));
+      replicas = Optional.of(new ReplicaRoles(options, wiring, folder, sockets.machines));
     }
     CompletableFuture<String> refusal =
         membership.join(replicas, host, options.coordinator.awaitsRestore);

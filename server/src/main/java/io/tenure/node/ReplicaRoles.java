@@ -9,6 +9,7 @@ import io.tenure.coordinator.Coordinator;
 import io.tenure.coordinator.Planner;
 import io.tenure.group.Machine;
 import io.tenure.group.StampedMachine;
+import io.tenure.loop.LoopPool;
 import io.tenure.loop.ThreadLoop;
 import io.tenure.net.Transport;
 import io.tenure.raft.Placement;
@@ -57,7 +58,7 @@ final class ReplicaRoles {
   private volatile long homeBytesPerPartition;
   private volatile CopyLimits copyLimits;
 
-  ReplicaRoles(NodeOptions options, Wiring wiring, DataFolder data) {
+  ReplicaRoles(NodeOptions options, Wiring wiring, DataFolder data, LoopPool loops) {
     Path folder = data.groups();
     this.options = options;
     this.health = new ReplicaHealth(options.httpUrl());
@@ -77,7 +78,13 @@ final class ReplicaRoles {
     var migration = new FileMigration(data, transport.requiredFormat);
     this.replicas =
         new Replicas(
-            options.id, settings, transport.loop(), transport::outbox, confirmations, migration);
+            options.id,
+            settings,
+            transport.loop(),
+            loops,
+            transport::outbox,
+            confirmations,
+            migration);
     transport.register(Address.raft(options.id), replicas);
     wiring.memory.count(replicas::bufferedBytes);
     this.deadLetters = new DeadLetterMeter(options.id, replicas::status, wiring.meters);

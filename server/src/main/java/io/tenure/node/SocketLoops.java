@@ -22,6 +22,7 @@ final class SocketLoops {
   private static final Logger log = LoggerFactory.getLogger(SocketLoops.class);
 
   final LoopPool serving;
+  final LoopPool machines;
   final int httpThreads;
   final EventLoopGroup http;
   final EventLoop links;
@@ -34,18 +35,21 @@ final class SocketLoops {
     }
     CpuLoad.watch();
     httpThreads = options.has(Role.EDGE) ? options.edge.threads(options.cores) : 1;
-    int hostThreads = options.has(Role.HOST) ? options.host.threads(options.cores) : 0;
     // Netty keeps buffers for a thread only if it knows that they will be freed at its end.
     serving =
         HostLoops.newPool(
-            "serve", httpThreads + hostThreads + 1, FastThreadLocalThread::runWithFastThreadLocal);
-    // Without an edge the port is for health and metrics, and must not set the pace of anything.
-    http =
-        options.has(Role.EDGE)
-            ? Sockets.newLoops(httpThreads, () -> serving)
-            : Sockets.newLoops("http", 1);
-    boolean hasReplicas = options.has(Role.STORE) || options.has(Role.COORDINATOR);
-    links =
-        (hasReplicas ? Sockets.newLoops("links", 1) : Sockets.newLoops(1, () -> serving)).next();
+            "serve",
+            Runtime.getRuntime().availableProcessors(),
+            FastThreadLocalThread::runWithFastThreadLocal);
+    http = newLoops("http", httpThreads, options.has(Role.EDGE));
+    boolean all = !Boolean.getBoolean("apart");
+    machines = all ? serving : new LoopPool("machine", 8);
+    links = newLoops("links", 1, all).next();
+  }
+
+  private EventLoopGroup newLoops(String name, int count, boolean isShared) {
+    return isShared && Epoll.isAvailable()
+        ? Sockets.newLoops(count, () -> serving)
+        : Sockets.newLoops(name, count);
   }
 }

@@ -22,7 +22,6 @@ import java.util.function.Function;
  * up with them, and one that waits for its disk is soon left alone with its thread.
  */
 final class MachineRunner implements Receiver, AutoCloseable {
-  private final LoopPool pool;
   private final CarriedLoop loop;
   private final Inbox inbox;
   private final Stopwatch working = new Stopwatch();
@@ -30,7 +29,6 @@ final class MachineRunner implements Receiver, AutoCloseable {
   private volatile Life life;
 
   MachineRunner(LoopPool pool, ByteBudget inboxBudget) {
-    this.pool = pool;
     loop = pool.newLoop();
     inbox = new Inbox(loop, inboxBudget);
   }
@@ -100,7 +98,6 @@ final class MachineRunner implements Receiver, AutoCloseable {
     Life current = life;
     if (current != null) {
       inbox.offer(message, () -> current.run(() -> current.machine.receive(from, message)));
-      pool.freeBlockedLoops();
     }
   }
 

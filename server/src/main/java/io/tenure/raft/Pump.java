@@ -37,7 +37,6 @@ final class Pump {
     engine.proposals.passTo(raft::propose);
     long waitNanos = raft.flush(nowNanos);
     engine.intake.noteWhatIsHeld();
-    engine.context.shared().machineLoops().freeBlockedLoops();
     if (waitNanos != Raft.NEVER && (!isAlarmSet || nowNanos + waitNanos - alarmNanos < 0)) {
       setAlarm(nowNanos + waitNanos, waitNanos);
     }

@@ -67,6 +67,7 @@ public final class Replicas implements Receiver, AutoCloseable {
       String node,
       Settings settings,
       Loop raftLoop,
+      LoopPool machineLoops,
       Function<Address, Outbox> outboxes,
       MapConfirmer mapConfirmer,
       Migration migration) {
@@ -81,7 +82,7 @@ public final class Replicas implements Receiver, AutoCloseable {
             outboxes.apply(Address.raft(node)),
             new Rocks(settings.folder(), settings.cacheBytes()),
             raftLoop,
-            new LoopPool(node + "-machine", Runtime.getRuntime().availableProcessors()),
+            machineLoops,
             background,
             new NodeLog(node, settings.folder(), raftLoop, background),
             new CheckpointSender(node),

@@ -15,9 +15,8 @@ import java.util.concurrent.atomic.AtomicReference;
  * One of a host's loops, which runs turns as well as the host's own tasks.
  *
  * <p>Nearly every turn takes microseconds, so those that are waiting run right here, in a row. When
- * one does not come back, the {@link Watchdog} leaves it the thread, and all the loops of that
- * thread move to a new one. A loop with a method that is slow, but too quick for the watchdog,
- * counts as so busy that its pool soon parts it from the other loops, and so from the sockets.
+ * one is slow, the pool gives its other loops another thread. When one does not come back, the
+ * {@link Watchdog} leaves it the thread, and this loop goes on without it.
  *
  * <p>What a task throws is a bug in the host, and goes to the uncaught exception handler.
  */
@@ -27,11 +26,7 @@ public final class HostLoop extends CarriedLoop implements Turns {
   private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(1);
   private static final int TURNS_UNTIL_WARM = 10_000;
 
-  /** Slow turns that take a twentieth of a thread's time are then enough to split it. */
-  private static final int WEIGHT_OF_SLOW_TURNS = 16;
-
   private final Slices slices = new Slices(this);
-  private final SlowTurns slowTurns = new SlowTurns();
   private final Watchdog watchdog;
   private final SideLanes lanes;
   private final CostlyMethods costly =
@@ -208,9 +203,6 @@ public final class HostLoop extends CarriedLoop implements Turns {
     }
     long endedNanos = nanoTime();
     long ranNanos = endedNanos - startedNanos;
-    if (slowTurns.isSlowAgain(turn.kind(), ranNanos)) {
-      chargeExtra(WEIGHT_OF_SLOW_TURNS * ranNanos);
-    }
     isFinishing = true;
     try {
       costly.ran(turn, ranNanos);
@@ -245,9 +237,6 @@ public final class HostLoop extends CarriedLoop implements Turns {
   /** The first task of a thread that has taken the place of one that a turn has kept. */
   private void carryOnWithout(TurnExecution turn, boolean stalled) {
     isRunningTurns = false;
-    if (stalled) {
-      chargeExtra(WEIGHT_OF_SLOW_TURNS * Watchdog.TICK_NANOS);
-    }
     lanes.adopt(turn, stalled);
     costly.resume();
     if (leftInRow > 0) {

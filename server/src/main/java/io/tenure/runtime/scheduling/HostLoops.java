@@ -27,9 +27,9 @@ public final class HostLoops implements AutoCloseable {
    *
    * @param setting runs each thread's work, with whatever those other loops need
    */
-  public static LoopPool newPool(String name, int mostThreads, Executor setting) {
+  public static LoopPool newPool(String name, int cores, Executor setting) {
     return new LoopPool(
-        name, mostThreads, (it, work) -> new TurnThread(it, () -> setting.execute(work)).start());
+        name, cores, (it, work) -> new TurnThread(it, () -> setting.execute(work)).start());
   }
 
   public HostLoop get(int number) {
