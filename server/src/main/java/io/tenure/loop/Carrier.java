@@ -62,7 +62,8 @@ final class Carrier implements Watch.Sleep {
   }
 
   private void giveTurn(CarriedLoop loop) {
-    long begunNanos = clockNanos;
+    // An earlier reading could be behind those of the loop's last turn, on another thread.
+    long begunNanos = readClock();
     // What one loop's task has left behind must not close another's files, or make parking spin.
     Thread.interrupted();
     working.restart(worker, begunNanos, begunNanos);

@@ -5,7 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** When the next of a pool's resting loops is due. Any thread may use this. */
 final class Deadlines {
   /** What is due so shortly before clients' sockets are polled waits for that, and follows it. */
-  static final long SLACK_NANOS = Long.getLong("slack", 300) * 1000;
+  static final long SLACK_NANOS = 300_000;
 
   private static final long FAR_NANOS = 1L << 40;
 

@@ -24,8 +24,7 @@ import java.util.stream.Stream;
  */
 public final class LoopPool {
   /** A loop that has been ready for so long is worth the waking of another thread. */
-  private static final long HELP_AFTER_NANOS = Long.getLong("help", 300) * 1000;
-  private static final boolean ONBEAT = Boolean.getBoolean("onbeat");
+  private static final long HELP_AFTER_NANOS = 300_000;
 
   /** Busy threads look at the quiet loops' sockets about this often. */
   private static final long LOOK_NANOS = 250_000;
@@ -178,7 +177,6 @@ public final class LoopPool {
     long farNanos = Deadlines.far(carrier.passNanos());
     watcherDueNanos = farNanos;
     long dueNanos = awake.decrementAndGet() == 0 ? deadlines.nextNanos() : farNanos;
-    if (ONBEAT && dueNanos == farNanos && deadlines.beatNanos() - carrier.passNanos() > 0) dueNanos = deadlines.beatNanos();
     watcherDueNanos = dueNanos;
     Watch sockets = watch;
     if (mayRest()) {
