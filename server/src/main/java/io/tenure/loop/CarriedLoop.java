@@ -59,6 +59,11 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
 
   volatile long readySinceNanos;
 
+  private volatile boolean isPassedByCommits;
+
+  /** It is not set after a turn that was long, so that nobody can keep the other loops waiting. */
+  volatile boolean mayGoFirst;
+
   /** The subclass must call {@link #start} once it is built. */
   protected CarriedLoop(LoopPool pool) {
     this.pool = pool;
@@ -109,6 +114,14 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
   public final boolean isOn(Thread thread) {
     Carrier present = carrier;
     return present != null && present.isOn(thread);
+  }
+
+  /**
+   * For a loop that has little to do each time, but that a write passes several times. It gets its
+   * turns ahead of the others, for as long as they are brief. Any thread may call this.
+   */
+  public final void goFirst() {
+    isPassedByCommits = true;
   }
 
   /** Drops what is waiting, and waits for the task that is running, unless that is the caller. */
@@ -201,6 +214,7 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
   /** Reads the sockets if that is due, runs timers and tasks for a while, and ends the pass. */
   final void takeTurn(Carrier next) {
     carrier = next;
+    long begunNanos = next.passNanos();
     if (rescue != null) {
       Runnable first = rescue;
       rescue = null;
@@ -221,7 +235,9 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
     if (isClosed) {
       drop();
     } else {
-      release(next.readClock());
+      long endedNanos = next.readClock();
+      mayGoFirst = isPassedByCommits && endedNanos - begunNanos < TURN_NANOS / 2;
+      release(endedNanos);
     }
   }
 

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  */
 public final class LoopPool {
   /** A loop that has been ready for so long is worth the waking of another thread. */
-  private static final long HELP_AFTER_NANOS = 300_000;
+  private static final long HELP_AFTER_NANOS = 600_000;
 
   /** Busy threads look at the quiet loops' sockets about this often. */
   private static final long LOOK_NANOS = 250_000;
@@ -37,6 +37,7 @@ public final class LoopPool {
   private final BiConsumer<String, Runnable> threads;
 
   private final Queue<CarriedLoop> ready = new ConcurrentLinkedQueue<>();
+  private final Queue<CarriedLoop> hurried = new ConcurrentLinkedQueue<>();
   private final AtomicInteger awake = new AtomicInteger();
   private final Deque<Carrier> spares = new ConcurrentLinkedDeque<>();
 
@@ -105,7 +106,7 @@ public final class LoopPool {
   /** The loop is ready, and nobody else has it. Any thread may call this. */
   void offer(CarriedLoop loop, long nowNanos) {
     loop.readySinceNanos = nowNanos;
-    ready.add(loop);
+    (loop.mayGoFirst ? hurried : ready).add(loop);
     // A thread that is coming to rest looks at the queue once it no longer counts as awake.
     if (awake.get() == 0 && !deadlines.isBeatJustAfter(nowNanos)) {
       callWatcher();
@@ -119,7 +120,8 @@ public final class LoopPool {
         loop.offerIfDue(nowNanos);
       }
     }
-    CarriedLoop loop = ready.poll();
+    CarriedLoop loop = hurried.poll();
+    loop = loop != null ? loop : ready.poll();
     if (loop != null) {
       lookIfDue(nowNanos);
       if (hasWaited(HELP_AFTER_NANOS, nowNanos) && awake.get() < cores) {
@@ -138,12 +140,11 @@ public final class LoopPool {
 
   /** For the lookout. Returns whether work has been left waiting. */
   boolean relieve(long nowNanos) {
-    long lateNanos = HELD_UP_NANOS / 2;
     boolean isUnwatched = watch != null && watcher.get() == null;
     boolean isNeglected =
-        hasWaited(lateNanos, nowNanos)
-            || nowNanos - deadlines.nextNanos() > lateNanos
-            || (isUnwatched && nowNanos - lookedNanos > lateNanos);
+        hasWaited(HELD_UP_NANOS, nowNanos)
+            || nowNanos - deadlines.nextNanos() > HELD_UP_NANOS
+            || (isUnwatched && nowNanos - lookedNanos > HELD_UP_NANOS);
     if (isNeglected) {
       callHelp(nowNanos);
     }
@@ -199,7 +200,7 @@ public final class LoopPool {
   }
 
   private boolean mayRest() {
-    return ready.isEmpty() && loops.length > 0;
+    return ready.isEmpty() && hurried.isEmpty() && loops.length > 0;
   }
 
   private void lookIfDue(long nowNanos) {
@@ -222,8 +223,11 @@ public final class LoopPool {
   }
 
   private boolean hasWaited(long nanos, long nowNanos) {
-    CarriedLoop first = ready.peek();
-    return first != null && nowNanos - first.readySinceNanos > nanos;
+    return hasWaited(ready.peek(), nanos, nowNanos) || hasWaited(hurried.peek(), nanos, nowNanos);
+  }
+
+  private static boolean hasWaited(CarriedLoop loop, long nanos, long nowNanos) {
+    return loop != null && nowNanos - loop.readySinceNanos > nanos;
   }
 
   /** One thread at a time, since the last one that was called may still be on its way. */

@@ -172,7 +172,7 @@ final class Node implements NodeControls {
                     catchUp::isCatchingUp));
     code.ifPresent(it -> reloader.watch(it::reload));
     if (options.has(Role.STORE) || options.has(Role.COORDINATOR)) {
-      replicas = Optional.of(new ReplicaRoles(options, wiring, folder, sockets.machines));
+      replicas = Optional.of(new ReplicaRoles(options, wiring, folder, sockets.serving));
     }
     CompletableFuture<String> refusal =
         membership.join(replicas, host, options.coordinator.awaitsRestore);

@@ -6,6 +6,7 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.tenure.loop.CpuLoad;
 import io.tenure.loop.LoopPool;
+import io.tenure.net.NettyLoop;
 import io.tenure.net.Sockets;
 import io.tenure.runtime.scheduling.HostLoops;
 import io.tenure.wire.Role;
@@ -13,16 +14,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The threads that serve calls and sockets. An edge's lanes and a host's loops share one pool, and
- * so one thread unless they are busy. The links are in it too, so that a call wakes no second
- * thread, unless the node has replicas. Their Raft runs on the links' loop, which then has a thread
- * of its own, since users' code must never cost a lead.
+ * The loops that a call passes: an edge's lanes, a host's loops, the links with Raft, and the
+ * groups' machines. They share one pool of threads. Users' code can keep only the thread that it
+ * runs on, so it never costs a lead.
  */
 final class SocketLoops {
   private static final Logger log = LoggerFactory.getLogger(SocketLoops.class);
 
   final LoopPool serving;
-  final LoopPool machines;
   final int httpThreads;
   final EventLoopGroup http;
   final EventLoop links;
@@ -41,10 +40,10 @@ final class SocketLoops {
             "serve",
             Runtime.getRuntime().availableProcessors(),
             FastThreadLocalThread::runWithFastThreadLocal);
+    // Without an edge the port is for health and metrics, which must answer whatever the load.
     http = newLoops("http", httpThreads, options.has(Role.EDGE));
-    boolean all = !Boolean.getBoolean("apart");
-    machines = all ? serving : new LoopPool("machine", 8);
-    links = newLoops("links", 1, all).next();
+    links = newLoops("links", 1, /* isShared= */ true).next();
+    NettyLoop.of(links).goFirst();
   }
 
   private EventLoopGroup newLoops(String name, int count, boolean isShared) {

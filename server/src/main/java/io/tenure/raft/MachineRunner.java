@@ -18,8 +18,8 @@ import java.util.function.Function;
 
 /**
  * Runs a group's machines, one after another, on the group's own loop. Their entries, messages and
- * timers all run there, so they need no lock. The loops of all groups share as few threads as keep
- * up with them, and one that waits for its disk is soon left alone with its thread.
+ * timers all run there, so they need no lock. It shares its pool's threads with other loops, which
+ * soon get another if it waits for its disk.
  */
 final class MachineRunner implements Receiver, AutoCloseable {
   private final CarriedLoop loop;
@@ -30,6 +30,7 @@ final class MachineRunner implements Receiver, AutoCloseable {
 
   MachineRunner(LoopPool pool, ByteBudget inboxBudget) {
     loop = pool.newLoop();
+    loop.goFirst();
     inbox = new Inbox(loop, inboxBudget);
   }
 
@@ -38,7 +39,7 @@ final class MachineRunner implements Receiver, AutoCloseable {
     loop.execute(task);
   }
 
-  /** The loop's other tasks, and the other loops of its thread, get a turn before each run. */
+  /** The loop's other tasks, and the other loops of its pool, get a turn before each run. */
   EndOfPass afterOthers(Runnable work) {
     return new EndOfPass(loop, work);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.kv.Folders;
 import io.tenure.kv.RocksTable;
+import io.tenure.loop.LoopPool;
 import io.tenure.loop.ThreadLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Outbox;
@@ -122,7 +123,9 @@ final class Group implements AutoCloseable {
             };
     var loop = new ThreadLoop(node + "-raft-loop");
     loops.add(loop);
-    nodes.put(node, new Replicas(node, settings, loop, outboxes, _ -> coordinators, _ -> {}));
+    var machines = new LoopPool(node + "-machine", Runtime.getRuntime().availableProcessors());
+    nodes.put(
+        node, new Replicas(node, settings, loop, machines, outboxes, _ -> coordinators, _ -> {}));
     network.listen(Address.raft(node), nodes.get(node));
     place(node, placement);
   }
