@@ -10,9 +10,9 @@ import org.jctools.queues.MpscUnboundedArrayQueue;
 
 /**
  * A real loop. It has no thread of its own: whichever {@link Carrier} of its {@link LoopPool} is
- * free gives it a turn. Tasks run one at a time and each sees what the earlier ones
- * did, but they must not rely on <em>which</em> thread they are on, and must never wait for another
- * loop of the pool.
+ * free gives it a turn. Tasks run one at a time and each sees what the earlier ones did, but they
+ * must not rely on <em>which</em> thread they are on, and must never wait for another loop of the
+ * pool.
  *
  * <p>What a task throws goes to the thread's uncaught exception handler, and the loop carries on.
  * The queue has no bound: whoever feeds it keeps count.

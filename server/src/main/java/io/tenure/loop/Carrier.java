@@ -3,7 +3,9 @@ package io.tenure.loop;
 import io.tenure.loop.Stopwatch.Worker;
 import java.util.concurrent.locks.LockSupport;
 
-/** One thread of a {@link LoopPool}. It gives turns to whichever loops are ready, and then rests. */
+/**
+ * One thread of a {@link LoopPool}. It gives turns to whichever loops are ready, and then rests.
+ */
 final class Carrier implements Watch.Sleep {
   private final LoopPool pool;
 

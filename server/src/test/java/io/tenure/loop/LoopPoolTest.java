@@ -1,5 +1,6 @@
 package io.tenure.loop;
 
+import static java.lang.Thread.currentThread;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -8,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -78,12 +80,7 @@ class LoopPoolTest {
     var beside = CompletableFuture.runAsync(() -> {}, second);
 
     try {
-      await()
-          .until(
-              () -> {
-                pool.freeBlockedLoops();
-                return beside.isDone();
-              });
+      assertThat(beside).succeedsWithin(PATIENCE);
       assertThat(behind).isNotDone();
     } finally {
       release.release();
@@ -100,8 +97,8 @@ class LoopPoolTest {
           loops.stream().<List<Integer>>map(_ -> new ArrayList<>()).toList();
       for (int i = 0; i < 400; i++) {
         int number = i;
-        // These end at about the moment at which their thread is taken for blocked.
-        long pauseNanos = i % 99 == 0 ? 4_800_000 + round * 10_000L : 0;
+        // These end at about the moment at which another thread is called.
+        long pauseNanos = i % 99 == 0 ? 500_000 + round * 100_000L : 0;
         loops
             .get(i % 4)
             .execute(
@@ -112,9 +109,6 @@ class LoopPoolTest {
       }
       for (int i = 0; i < 4; i++) {
         var order = CompletableFuture.supplyAsync(orders.get(i)::stream, loops.get(i));
-        while (!order.isDone()) {
-          own.freeBlockedLoops();
-        }
         assertThat(order.join()).hasSize(100).isSorted().doesNotHaveDuplicates();
       }
       loops.forEach(CarriedLoop::close);
@@ -122,24 +116,135 @@ class LoopPoolTest {
   }
 
   @Test
+  void aTaskBlocks_anotherLoopsTimerStillFires() {
+    var release = new Semaphore(0);
+    var fired = new CompletableFuture<Void>();
+    second.execute(
+        () -> {
+          second.after(20_000_000, () -> fired.complete(null));
+          first.execute(release::acquireUninterruptibly);
+        });
+
+    try {
+      assertThat(fired).succeedsWithin(PATIENCE);
+    } finally {
+      release.release();
+    }
+  }
+
+  @Test
+  void workPassesFromLoopToLoop_itNearlyAlwaysKeepsItsThread() {
+    int kept = 0;
+    for (int i = 0; i < 1000; i++) {
+      var same = new CompletableFuture<Boolean>();
+      first.execute(
+          () -> {
+            Thread sender = Thread.currentThread();
+            second.execute(() -> same.complete(sender.equals(Thread.currentThread())));
+          });
+      kept += same.join() ? 1 : 0;
+    }
+
+    assertThat(kept).isGreaterThan(500);
+  }
+
+  @Test
+  void aLoopsTurnHasEnded_itsThreadNoLongerCountsAsItsOwn() {
+    var own = new LoopPool("one", 1);
+    try (var earlier = own.newLoop();
+        var later = own.newLoop()) {
+      var isOn = new CompletableFuture<Boolean>();
+      earlier.execute(() -> later.execute(() -> isOn.complete(earlier.isOn(currentThread()))));
+
+      assertThat(isOn.join()).isFalse();
+    }
+  }
+
+  @Test
+  void threadsTakeTurnsAtALoop_theTimeOfItsPassesNeverGoesBack() {
+    var enough = new CompletableFuture<Void>();
+    keepBusy(second, enough, 700_000);
+    long lastNanos = Long.MIN_VALUE;
+    for (int i = 0; i < 20_000; i++) {
+      long passNanos = CompletableFuture.supplyAsync(first::passNanos, first).join();
+      assertThat(passNanos).isGreaterThanOrEqualTo(lastNanos);
+      lastNanos = passNanos;
+    }
+    enough.complete(null);
+  }
+
+  @Test
+  void manyLoopsSetTimersAndSendToEachOther_noWakeUpIsLost() {
+    var own = new LoopPool("many", 3);
+    List<CarriedLoop> loops = IntStream.range(0, 6).mapToObj(_ -> own.newLoop()).toList();
+    loops.get(0).goFirst();
+    List<CompletableFuture<Void>> relays = new ArrayList<>();
+    for (int seed = 0; seed < 3; seed++) {
+      relays.add(new CompletableFuture<>());
+      relay(loops, new Random(seed), 5000, relays.getLast());
+    }
+
+    assertThat(relays).allSatisfy(it -> assertThat(it).succeedsWithin(PATIENCE));
+    loops.forEach(CarriedLoop::close);
+  }
+
+  private static void relay(
+      List<CarriedLoop> loops, Random random, int left, CompletableFuture<Void> done) {
+    CarriedLoop next = loops.get(random.nextInt(loops.size()));
+    Runnable onward = () -> relay(loops, random, left - 1, done);
+    switch (left == 0 ? -1 : random.nextInt(20)) {
+      case -1 -> done.complete(null);
+      case 0 -> {
+        LockSupport.parkNanos(random.nextInt(1_500_000));
+        next.execute(onward);
+      }
+      case 1, 2, 3, 4 -> next.after(random.nextInt(300_000), onward);
+      case 5, 6, 7 -> CompletableFuture.runAsync(() -> next.execute(onward));
+      default -> next.execute(onward);
+    }
+  }
+
+  @Test
+  void itsLastLoopIsClosed_aPoolsThreadsEnd_andItCanBeUsedAgain() {
+    var own = new LoopPool("brief", 2);
+    for (int round = 0; round < 2; round++) {
+      try (var one = own.newLoop();
+          var other = own.newLoop()) {
+        var release = new Semaphore(0);
+        one.execute(release::acquireUninterruptibly);
+        CompletableFuture.runAsync(release::release, other).join();
+      }
+      await()
+          .atMost(PATIENCE)
+          .until(
+              () ->
+                  Thread.getAllStackTraces().keySet().stream()
+                      .noneMatch(it -> it.getName().startsWith("brief")));
+    }
+  }
+
+  @Test
   @EnabledOnOs(OS.LINUX)
-  void loopsWithSocketsShareAThreadAndPartAndMeetAgain_everySocketWakesIt() throws IOException {
+  void loopsWithSocketsShareThreads_everySocketIsServed_whenTheyRestAndWhenTheyAreBusyOrBlocked()
+      throws IOException {
     try (var one = new Echo(pool);
         var other = new Echo(pool)) {
-      assertThat(one.thread()).isSameAs(other.thread());
       exchangeWith(one, other);
 
       var enough = new CompletableFuture<Void>();
       keepBusy(one.loop, enough, 1_000_000);
       keepBusy(other.loop, enough, 1_000_000);
-      await().atMost(PATIENCE).until(() -> one.isApartFrom(other.loop));
+      exchangeWith(one, other);
       enough.complete(null);
       exchangeWith(one, other);
 
-      await()
-          .atMost(PATIENCE)
-          .until(() -> !one.isApartFrom(other.loop) && !other.isApartFrom(first));
-      exchangeWith(one, other);
+      var release = new Semaphore(0);
+      first.execute(release::acquireUninterruptibly);
+      try {
+        exchangeWith(one, other);
+      } finally {
+        release.release();
+      }
     }
   }
 

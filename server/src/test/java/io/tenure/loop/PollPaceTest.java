@@ -12,20 +12,35 @@ class PollPaceTest {
   private long nowNanos = -70 * MILLISECOND;
   private long patienceNanos = 10 * MILLISECOND;
   private boolean hasSpareCpu;
-  private final PollPace pace =
-      new PollPace(
-          () -> patienceNanos, () -> hasSpareCpu ? CpuLoad.LIGHT : CpuLoad.MODERATE, nowNanos);
+  private PollPace pace = sharedBy(1);
+
+  private PollPace sharedBy(int loops) {
+    return new PollPace(
+        () -> patienceNanos, loops, () -> hasSpareCpu ? CpuLoad.LIGHT : CpuLoad.MODERATE, nowNanos);
+  }
 
   @Test
-  void answersWaitForTheNextPoll_onlyIfCallsAreSlowAndForAMillisecondAtMost() {
-    assertThat(pace.taskWaitNanos()).isZero();
+  void trafficThatFourLoopsShare_eachKeepsTheBeatOfAll_evenOverAFewEmptyPolls() {
+    pace = sharedBy(4);
+    assertThat(longestPauseWithRequestsEvery(5 * MILLISECOND)).isPositive();
+
+    for (int empty = 1; empty <= 4; empty++) {
+      nowNanos += LONGEST_PERIOD_NANOS;
+      pace.polled(nowNanos, 0);
+      assertThat(pace.waitNanos(nowNanos) > 0).isEqualTo(empty < 4);
+    }
+  }
+
+  @Test
+  void answersWaitForTheNextPoll_onlyIfCallsAreSlow() {
+    assertThat(pace.isLeisurely()).isFalse();
 
     longestPauseWithRequestsEvery(MILLISECOND / 5);
-    assertThat(pace.taskWaitNanos()).isEqualTo(SHORT_PERIOD_NANOS);
+    assertThat(pace.isLeisurely()).isTrue();
 
     patienceNanos = MILLISECOND / 2;
     assertThat(longestPauseWithRequestsEvery(MILLISECOND / 100)).isPositive();
-    assertThat(pace.taskWaitNanos()).isZero();
+    assertThat(pace.isLeisurely()).isFalse();
   }
 
   @Test

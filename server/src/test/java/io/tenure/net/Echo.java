@@ -4,13 +4,11 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.tenure.loop.CarriedLoop;
 import io.tenure.loop.LoopPool;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.util.concurrent.CompletableFuture;
 
 /** A loop of a pool that serves one connection, and sends back what it reads there. */
 public final class Echo implements AutoCloseable {
@@ -40,14 +38,6 @@ public final class Echo implements AutoCloseable {
   public int exchange(int oneByte) throws IOException {
     client.getOutputStream().write(oneByte);
     return client.getInputStream().read();
-  }
-
-  public Thread thread() {
-    return CompletableFuture.supplyAsync(Thread::currentThread, loop).join();
-  }
-
-  public boolean isApartFrom(CarriedLoop other) {
-    return CompletableFuture.supplyAsync(() -> !other.isOn(Thread.currentThread()), loop).join();
   }
 
   @Override

@@ -33,7 +33,7 @@ class StallRecorderTest {
         var bystander = new ThreadLoop("idle-loop")) {
       String record = stallUntilDumped(loop, "timed-loop");
 
-      assertThat(record).contains("StallRecorderTest.standStill", "idle-loop", "Carrier.park");
+      assertThat(record).contains("StallRecorderTest.standStill", "idle-loop", "Carrier.sleep");
       assertThat(meters.get("tenure.stalls").timers()).isNotEmpty();
     }
   }

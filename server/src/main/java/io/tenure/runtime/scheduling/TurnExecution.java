@@ -98,14 +98,14 @@ final class TurnExecution {
   }
 
   Outcome runCode(long nowNanos) {
+    thread.allowInterrupts();
     try {
       return task.run(nowNanos);
     } catch (Throwable e) {
       return new Outcome.Failed(kind + " threw " + e.getClass().getName());
     } finally {
       thread.largeArrays.release();
-      // The code may have interrupted its own thread, which the next task must not inherit.
-      Thread.interrupted();
+      thread.refuseInterrupts();
     }
   }
 

@@ -10,9 +10,13 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** A thread that runs the user's code: a loop's, which may serve sockets too, or one aside. */
+/**
+ * A thread that runs the user's code: a loop's, which serves sockets and replicas too, or one
+ * aside.
+ */
 public final class TurnThread extends Thread {
   /** Leaves room to read the most deeply nested value that can be stored, from deep in a turn. */
   private static final long STACK_BYTES = 4 << 20;
@@ -41,6 +45,8 @@ public final class TurnThread extends Thread {
 
   private volatile boolean spent;
   private volatile boolean isAwaitingHost;
+  private volatile boolean takesInterrupts;
+  private final AtomicInteger interrupters = new AtomicInteger();
   private Stopped stop;
   private final AtomicLong stopsThrown = new AtomicLong();
 
@@ -130,6 +136,35 @@ public final class TurnThread extends Thread {
     Runnable taken = work;
     work = null;
     taken.run();
+  }
+
+  /**
+   * Between turns, other threads cannot interrupt this one. Code that has kept the thread for a
+   * time-out would otherwise close whatever file a replica is using here by then.
+   */
+  @Override
+  public void interrupt() {
+    interrupters.incrementAndGet();
+    try {
+      if (takesInterrupts || equals(currentThread())) {
+        super.interrupt();
+      }
+    } finally {
+      interrupters.decrementAndGet();
+    }
+  }
+
+  void allowInterrupts() {
+    takesInterrupts = true;
+  }
+
+  /** It also drops an interrupt that the turn has left behind. */
+  void refuseInterrupts() {
+    takesInterrupts = false;
+    while (interrupters.get() > 0) {
+      Thread.onSpinWait();
+    }
+    Thread.interrupted();
   }
 
   /** The operating system's number for this thread, or 0 if that is not known. */

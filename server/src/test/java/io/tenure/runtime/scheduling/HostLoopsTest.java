@@ -2,17 +2,18 @@ package io.tenure.runtime.scheduling;
 
 import static io.tenure.runtime.TestObject.returned;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.tenure.loop.LoopPool;
 import io.tenure.net.Echo;
 import io.tenure.runtime.Outcome;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.BrokenBarrierException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -30,15 +31,45 @@ class HostLoopsTest {
   @AutoClose private final HostLoops loops = new HostLoops(pool, "host", LOOPS);
 
   @Test
-  void idleLoops_shareOneThread_andPartAgainUnderLoad() {
-    awaitThreadsInUse(1);
+  void allLoopsAreBusy_eachGetsAThread() {
+    var all = new CyclicBarrier(LOOPS);
+    var met = new CompletableFuture<Void>();
+    for (int i = 0; i < LOOPS; i++) {
+      loops.get(i).execute(() -> meet(all, met));
+    }
 
-    var enough = new CompletableFuture<Void>();
-    IntStream.range(0, LOOPS).forEach(i -> keepBusy(loops.get(i), enough));
-    awaitThreadsInUse(LOOPS);
-    enough.complete(null);
-    IntStream.range(0, LOOPS).forEach(i -> loops.get(i).every(Duration.ofMillis(100), () -> {}));
-    awaitThreadsInUse(1);
+    assertThat(met).succeedsWithin(PATIENCE);
+  }
+
+  private static void meet(CyclicBarrier all, CompletableFuture<Void> met) {
+    try {
+      all.await();
+      met.complete(null);
+    } catch (InterruptedException | BrokenBarrierException e) {
+      met.completeExceptionally(e);
+    }
+  }
+
+  @Test
+  void aTurnHasKeptItsThread_aLateInterruptReachesNoLoop() {
+    var kept = new CompletableFuture<Thread>();
+    var ended = new CompletableFuture<Outcome>();
+    Supplier<Outcome> keeping =
+        () -> {
+          kept.complete(Thread.currentThread());
+          return returned("null");
+        };
+    try (var alone = new HostLoop("alone")) {
+      alone.run("keeping", keeping, ended::complete, () -> {});
+      ended.join();
+
+      Supplier<Boolean> isInterrupted =
+          () -> {
+            CompletableFuture.runAsync(kept.join()::interrupt).join();
+            return kept.join().isInterrupted();
+          };
+      assertThat(CompletableFuture.supplyAsync(isInterrupted, alone).join()).isFalse();
+    }
   }
 
   @Test
@@ -47,10 +78,9 @@ class HostLoopsTest {
     var release = new Semaphore(0);
     try (var echo = new Echo(pool)) {
       var begun = new CompletableFuture<Thread>();
-      Thread shared = echo.thread();
       loops.get(0).run("blocking", () -> block(begun, release), _ -> {}, () -> {});
 
-      assertThat(begun.join()).isSameAs(shared);
+      begun.join();
       assertThat(echo.exchange(7)).isEqualTo(7);
     } finally {
       release.release();
@@ -59,18 +89,31 @@ class HostLoopsTest {
 
   @Test
   @EnabledOnOs(OS.LINUX)
-  void aMethodIsSlowNowAndThen_itsLoopLeavesTheThreadOfTheSockets() throws IOException {
+  void aMethodIsSlowNowAndThen_socketsAreServedWhileItRuns_beforeTheWatchdogWouldAct()
+      throws IOException {
     try (var echo = new Echo(pool)) {
+      var served = new CompletableFuture<Void>();
       HostLoop loop = loops.get(0);
       Supplier<Outcome> slow =
           () -> {
-            LockSupport.parkNanos(Duration.ofMillis(3).toNanos());
+            long begunNanos = System.nanoTime();
+            exchangeWith(echo);
+            if (System.nanoTime() - begunNanos < Watchdog.TICK_NANOS / 2) {
+              served.complete(null);
+            }
             return returned("null");
           };
-      // This keeps the thread only a tenth busy.
       loop.every(Duration.ofMillis(30), () -> loop.run("slow", slow, _ -> {}, () -> {}));
 
-      await().atMost(PATIENCE).until(() -> echo.isApartFrom(loop));
+      assertThat(served).succeedsWithin(PATIENCE);
+    }
+  }
+
+  private static synchronized void exchangeWith(Echo echo) {
+    try {
+      echo.exchange(7);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -82,7 +125,6 @@ class HostLoopsTest {
 
   @Test
   void aTurnThatBlocksTheSharedThread_holdsUpNoLoop() {
-    awaitThreadsInUse(1);
     var release = new Semaphore(0);
     var outcome = new CompletableFuture<Outcome>();
     var begun = new CompletableFuture<Thread>();
@@ -93,17 +135,6 @@ class HostLoopsTest {
     assertThat(threadsInUse()).doesNotContain(blocked);
     release.release();
     assertThat(outcome.join()).isEqualTo(returned("null"));
-  }
-
-  private static void keepBusy(HostLoop loop, CompletableFuture<Void> enough) {
-    if (!enough.isDone()) {
-      LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
-      loop.execute(() -> keepBusy(loop, enough));
-    }
-  }
-
-  private void awaitThreadsInUse(int count) {
-    await().atMost(PATIENCE).until(() -> threadsInUse().size() == count);
   }
 
   private List<Thread> threadsInUse() {
