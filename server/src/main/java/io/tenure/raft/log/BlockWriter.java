@@ -44,6 +44,11 @@ final class BlockWriter implements Closeable {
     return new BlockWriter(FileChannel.open(path, WRITE), false);
   }
 
+  /** For a file that {@link #canBeDirect}. It takes only whole blocks, and does not sync them. */
+  static FileChannel openUncached(Path path) throws IOException {
+    return FileChannel.open(path, WRITE, DIRECT.orElseThrow());
+  }
+
   /** Whether direct writes to this file work. */
   static boolean canBeDirect(Path path) {
     try (BlockWriter writer = open(path, DIRECT.isPresent())) {

@@ -130,7 +130,7 @@ public final class Redo {
       for (int from = 0, to = 1; from < ofFile.size(); to++) {
         if (to == ofFile.size() || !follows(ofFile.get(to), ofFile.get(to - 1))) {
           List<Entry> run = ofFile.subList(from, to).stream().map(NodeRecord::entry).toList();
-          RecordWriter.write(file, ofFile.get(from).offset(), run, _ -> {});
+          RecordWriter.write(file, file, ofFile.get(from).offset(), run, _ -> {});
           from = to;
         }
       }

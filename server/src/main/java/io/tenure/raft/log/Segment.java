@@ -23,6 +23,9 @@ import java.util.stream.IntStream;
  * else. One thread at a time changes it. Any may read, and never waits for a write.
  */
 final class Segment implements Closeable {
+  /** Fewer do not pay for the further wait for the disk. */
+  private static final int LEAST_UNCACHED_BYTES = 64 << 10;
+
   final Path path;
   final long firstIndex;
 
@@ -33,6 +36,9 @@ final class Segment implements Closeable {
   private int[] offsets = new int[64];
 
   private int count;
+
+  /** Null until it matters. */
+  private Boolean canBeDirect;
 
   /** It counts as empty until it is loaded. */
   Segment(Path path, long firstIndex) throws IOException {
@@ -69,12 +75,17 @@ final class Segment implements Closeable {
     count++;
   }
 
-  /** Returns once the entries are on disk. */
+  /**
+   * Returns once the entries are on disk. Many bytes bypass the system's cache, which costs less
+   * and leaves the cache to the tables.
+   */
   void append(List<Entry> entries) throws IOException {
     IntStream.Builder sizes = IntStream.builder();
-    try (FileChannel file = FileChannel.open(path, WRITE)) {
+    boolean bypassesCache = isWorthBypassingCache(entries);
+    try (FileChannel file = FileChannel.open(path, WRITE);
+        FileChannel uncached = bypassesCache ? BlockWriter.openUncached(path) : null) {
       try {
-        RecordWriter.write(file, endOffset(), entries, sizes);
+        RecordWriter.write(file, bypassesCache ? uncached : file, endOffset(), entries, sizes);
         file.force(false);
       } catch (IOException e) {
         cutBack(file);
@@ -82,6 +93,14 @@ final class Segment implements Closeable {
       }
     }
     sizes.build().forEach(this::add);
+  }
+
+  private boolean isWorthBypassingCache(List<Entry> entries) {
+    if (entries.stream().mapToLong(it -> it.data().size()).sum() < LEAST_UNCACHED_BYTES) {
+      return false;
+    }
+    canBeDirect = canBeDirect != null ? canBeDirect : BlockWriter.canBeDirect(path);
+    return canBeDirect;
   }
 
   /** Otherwise the next start could read from memory what never reached the disk. */
