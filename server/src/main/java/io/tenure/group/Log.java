@@ -19,6 +19,12 @@ public interface Log {
   }
 
   /**
+   * From now on an entry may wait for a small part of a commit's time, if it can then share the
+   * packets and syncs of another group's.
+   */
+  default void letEntriesWaitForCompany() {}
+
+  /**
    * A time, by the machine's loop, at which this replica already had every entry that it has
    * applied or is applying. The present always qualifies. Leases rest on this never being too
    * early.

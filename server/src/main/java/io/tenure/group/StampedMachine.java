@@ -50,6 +50,11 @@ public final class StampedMachine implements Machine {
             parts.log().propose(LargeMessages.encode(stamp(), entry));
           }
 
+          @Override
+          public void letEntriesWaitForCompany() {
+            parts.log().letEntriesWaitForCompany();
+          }
+
           private ShardEntry stamp() {
             int format = Math.max(loggedFormat, mappedFormat.getAsInt());
             return format == Formats.FIRST

@@ -2,6 +2,7 @@ package io.tenure.net;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.protobuf.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.tenure.loop.Beat;
@@ -35,6 +36,7 @@ final class Link {
   private final Transport transport;
   private final EventLoop loop;
   private final Queue<Queued> urgent = new MpscUnboundedArrayQueue<>(128);
+  private final Queue<Queued> aboutHomes = new MpscUnboundedArrayQueue<>(16);
   private final Queue<Queued> ordinary = new MpscUnboundedArrayQueue<>(128);
 
   /** Probes and the segments of tunnels. Only the loop's thread adds to it. */
@@ -74,9 +76,12 @@ final class Link {
       return;
     }
     long afterBytes = queuedBytes.addAndGet(frame.size());
-    (Traffic.isUrgent(frame.message()) ? urgent : ordinary)
-        .add(new Queued(frame, System.nanoTime()));
+    queueFor(frame.message()).add(new Queued(frame, System.nanoTime()));
     queued(frame, afterBytes);
+  }
+
+  private Queue<Queued> queueFor(Message message) {
+    return !Traffic.isUrgent(message) ? ordinary : Traffic.isAboutAHome(message) ? aboutHomes : urgent;
   }
 
   /**
@@ -120,8 +125,9 @@ final class Link {
     while (connections.isConnected() && connection.channel().isWritable() && !isEmpty()) {
       long nowNanos = System.nanoTime();
       long dueNanos = nowNanos - connections.delayNanos();
-      long ordinaryNanos = Math.max(waitNanos(ordinary, dueNanos), restUntilNanos - nowNanos);
-      if (ordinaryNanos > 0 && !ordinary.isEmpty()) {
+      long ordinaryNanos = Math.min(waitNanos(ordinary, dueNanos), waitNanos(aboutHomes, dueNanos));
+      ordinaryNanos = Math.max(ordinaryNanos, restUntilNanos - nowNanos);
+      if (ordinaryNanos > 0 && ordinaryNanos != Long.MAX_VALUE) {
         ordinaryNanos = beatFrom(nowNanos + ordinaryNanos) - nowNanos;
       }
       long waitNanos =
@@ -136,7 +142,7 @@ final class Link {
       int expectedBytes = (int) Math.min(queuedBytes.get(), ScratchAllocator.SCRATCH_BYTES);
       ByteBuf out = connection.channel().alloc().ioBuffer(expectedBytes);
       // Each gets its share of a write, so that large commits on their way do not starve calls.
-      int frames = takeDueFrames(urgent, dueNanos, out) + takeDueFrames(ordinary, dueNanos, out);
+      int frames = takeDueFrames(urgent, dueNanos, out) + takeDueFrames(aboutHomes, dueNanos, out) + takeDueFrames(ordinary, dueNanos, out);
       int ownBytes = out.readableBytes();
       frames += takeDueFrames(relayed, dueNanos, out);
       relayedBytes -= out.readableBytes() - ownBytes;
@@ -165,7 +171,7 @@ final class Link {
   }
 
   boolean hasOwnMessages() {
-    return !urgent.isEmpty() || !ordinary.isEmpty();
+    return !urgent.isEmpty() || !aboutHomes.isEmpty() || !ordinary.isEmpty();
   }
 
   private static long waitNanos(Queue<Queued> queue, long dueNanos) {
@@ -192,7 +198,7 @@ final class Link {
   }
 
   void lose() {
-    for (Queue<Queued> queue : List.of(urgent, ordinary)) {
+    for (Queue<Queued> queue : List.of(urgent, aboutHomes, ordinary)) {
       for (Queued dropped = queue.poll(); dropped != null; dropped = queue.poll()) {
         queuedBytes.addAndGet(-dropped.frame().size());
       }

@@ -19,6 +19,19 @@ final class Traffic {
   private Traffic() {}
 
   /**
+   * Those urgent messages that only one name waits for, and of which there are many. They overtake
+   * calls too, but to a distant peer they leave on the calls' beat, and share their packets.
+   */
+  static boolean isAboutAHome(Message message) {
+    return message instanceof Question question
+        ? question.hasFindHome()
+            || question.hasCreateHome()
+            || question.hasConfirmHome()
+            || question.hasConfirmMap()
+        : message instanceof Answer answer && answer.hasHome();
+  }
+
+  /**
    * What keeps leaders, tenancies and hosts from being taken for dead. It overtakes what passes
    * between edges and hosts, or a flood of calls would cause a failover. Each kind keeps its order.
    * A large answer is state, events or a result that some client wants, so it travels with the

@@ -36,6 +36,7 @@ public record NodeResources(
     Migration migration,
     ByteBudget inboxBudget,
     LogMemory memory,
+    EntryCompany company,
     WriteCheck writeCheck,
     Probation probation,
     AtomicBoolean stopping) {}

@@ -61,6 +61,7 @@ final class Proposals implements Log, AutoCloseable {
   private final AtomicLong pendingBytes = new AtomicLong();
   private final AtomicLong lastArrivalNanos;
   private volatile long leadingTerm;
+  private volatile boolean mayWait;
 
   Proposals(Runnable onProposed, LongSupplier nanoTime, PeerClocks peerClocks, SharedRoom room) {
     this.onProposed = onProposed;
@@ -133,6 +134,19 @@ final class Proposals implements Log, AutoCloseable {
         oldest != null && nanoTime.getAsLong() - oldest.proposedNanos > LONGEST_WAIT_NANOS;
     return pendingBytes.get() >= (isLate ? ALWAYS_TAKEN_BYTES : MOST_BYTES)
         || pending.size() >= MOST_ENTRIES;
+  }
+
+  @Override
+  public void letEntriesWaitForCompany() {
+    mayWait = true;
+  }
+
+  boolean mayWaitForCompany() {
+    return mayWait;
+  }
+
+  boolean hasUntaken() {
+    return !untaken.isEmpty();
   }
 
   /** For the raft loop. */

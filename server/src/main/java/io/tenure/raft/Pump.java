@@ -13,6 +13,8 @@ final class Pump {
   private boolean isBeating;
   private boolean isAlarmSet;
   private long alarmNanos;
+  private boolean awaitsCompany;
+  private boolean hasCompany;
 
   Pump(Engine engine) {
     this.engine = engine;
@@ -34,7 +36,9 @@ final class Pump {
   private void flush() {
     Raft raft = engine.raft;
     long nowNanos = loop.nanoTime();
-    engine.proposals.passTo(raft::propose);
+    if (engine.proposals.hasUntaken() && areProposalsDue(nowNanos)) {
+      engine.proposals.passTo(raft::propose);
+    }
     long waitNanos = raft.flush(nowNanos);
     engine.intake.noteWhatIsHeld();
     engine.context.shared().machineLoops().freeBlockedLoops();
@@ -46,6 +50,23 @@ final class Pump {
       loop.nextTick(
           engine.electionNanos / Raft.BEATS_PER_ELECTION_TIMEOUT, () -> engine.run(this::beat));
     }
+  }
+
+  private boolean areProposalsDue(long nowNanos) {
+    EntryCompany company = engine.context.shared().company();
+    if (!engine.proposals.mayWaitForCompany()) {
+      company.entryLeaves(nowNanos);
+    } else if (hasCompany) {
+      hasCompany = false;
+    } else if (!awaitsCompany) {
+      awaitsCompany = company.tryToAwait(() -> engine.execute(this::companyHasCome), engine.raft.patienceNanos(), nowNanos);
+    }
+    return !awaitsCompany;
+  }
+
+  private void companyHasCome() {
+    awaitsCompany = false;
+    hasCompany = true;
   }
 
   private void setAlarm(long dueNanos, long waitNanos) {

@@ -89,6 +89,7 @@ public final class Replicas implements Receiver, AutoCloseable {
             migration,
             Inbox.newBudget(Runtime.getRuntime().maxMemory()),
             LogMemory.of(Runtime.getRuntime().maxMemory()),
+            new EntryCompany(raftLoop),
             new WriteCheck(settings.folder()),
             new Probation(),
             new AtomicBoolean());

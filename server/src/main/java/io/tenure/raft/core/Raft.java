@@ -79,6 +79,11 @@ public final class Raft {
     return roles.following == null ? 0 : roles.following.takeSyncDelayNanos();
   }
 
+  /** How long a proposal can wait without making its commit much slower. Only a leader knows. */
+  public long patienceNanos() {
+    return roles.leading == null ? 0 : roles.leading.syncDelayNanos() / 2;
+  }
+
   /** To be called {@link #BEATS_PER_ELECTION_TIMEOUT} times a time-out, unless it is a follower. */
   public void beat(long nowNanos) {
     roles.beat(nowNanos);

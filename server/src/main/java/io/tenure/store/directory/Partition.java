@@ -90,6 +90,7 @@ public final class Partition implements Machine {
     this.isShard = isShard;
     this.table = parts.table();
     this.log = parts.log();
+    log.letEntriesWaitForCompany();
     this.loop = parts.loop();
     this.leadership = new Leadership(parts);
     this.pacer = new Pacer(parts.loop(), ENTRY_INTERVAL, this::propose);
