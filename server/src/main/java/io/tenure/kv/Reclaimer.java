@@ -31,8 +31,8 @@ final class Reclaimer {
   private static final long LEAST_DEAD_BYTES = 4 << 20;
   private static final long LEAST_REST_NANOS = Duration.ofMinutes(3).toNanos();
 
-  /** So surveys of a table that keeps deleting take a hundredth of a core, unless they are slow. */
-  private static final int REST_PER_SURVEY = 100;
+  /** So surveys of a table that keeps deleting take little of a core, unless they are slow. */
+  private static final int REST_PER_SURVEY = 400;
 
   private static final long LONGEST_SURVEY_REST_NANOS = Duration.ofMinutes(2).toNanos();
 

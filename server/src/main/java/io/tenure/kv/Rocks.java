@@ -204,6 +204,8 @@ public final class Rocks implements AutoCloseable {
         .setManifestPreallocationSize(64 * KIB)
         .setMaxManifestFileSize(4 * MIB)
         .setMaxFileOpeningThreads(1)
+        // Otherwise the reader that is last to let go of merged files deletes them, on its loop.
+        .setAvoidUnnecessaryBlockingIO(true)
         // Spreads out writing back, which would otherwise hold up a log's fsync.
         .setBytesPerSync(MIB)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)

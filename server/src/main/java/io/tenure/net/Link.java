@@ -81,7 +81,9 @@ final class Link {
   }
 
   private Queue<Queued> queueFor(Message message) {
-    return !Traffic.isUrgent(message) ? ordinary : Traffic.isAboutAHome(message) ? aboutHomes : urgent;
+    return !Traffic.isUrgent(message)
+        ? ordinary
+        : Traffic.isAboutAHome(message) ? aboutHomes : urgent;
   }
 
   /**
@@ -142,7 +144,10 @@ final class Link {
       int expectedBytes = (int) Math.min(queuedBytes.get(), ScratchAllocator.SCRATCH_BYTES);
       ByteBuf out = connection.channel().alloc().ioBuffer(expectedBytes);
       // Each gets its share of a write, so that large commits on their way do not starve calls.
-      int frames = takeDueFrames(urgent, dueNanos, out) + takeDueFrames(aboutHomes, dueNanos, out) + takeDueFrames(ordinary, dueNanos, out);
+      int frames =
+          takeDueFrames(urgent, dueNanos, out)
+              + takeDueFrames(aboutHomes, dueNanos, out)
+              + takeDueFrames(ordinary, dueNanos, out);
       int ownBytes = out.readableBytes();
       frames += takeDueFrames(relayed, dueNanos, out);
       relayedBytes -= out.readableBytes() - ownBytes;

@@ -59,7 +59,9 @@ final class Pump {
     } else if (hasCompany) {
       hasCompany = false;
     } else if (!awaitsCompany) {
-      awaitsCompany = company.tryToAwait(() -> engine.execute(this::companyHasCome), engine.raft.patienceNanos(), nowNanos);
+      awaitsCompany =
+          company.tryToAwait(
+              () -> engine.execute(this::companyHasCome), engine.raft.patienceNanos(), nowNanos);
     }
     return !awaitsCompany;
   }
