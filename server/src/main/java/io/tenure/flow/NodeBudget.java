@@ -73,8 +73,14 @@ public final class NodeBudget {
       }
     }
 
+    /** For good: code that is still running can take no room afterwards. */
     public void release() {
       isReleased = true;
+      empty();
+    }
+
+    /** For code that has ended. The claim may then serve another run. */
+    public void empty() {
       if (bytes > 0) {
         synchronized (NodeBudget.this) {
           setTo(0);

@@ -111,8 +111,7 @@ final class CallIntake {
   /** The activation is null if the object had none a moment ago. */
   private void take(
       Address edge, Call call, Activation activation, long nowNanos, long wallMillis) {
-    Subscriptions.State ordering =
-        call.hasOrder() ? shared.subscriptions().takeInOrder(edge, call) : null;
+    Subscriptions.State ordering = call.hasOrder() ? takeInOrder(edge, call, activation) : null;
     if ((call.hasOrder() && ordering == null)
         || shared.lacksIdSecret()
         || (call.hasOrigin() && shared.fence().comesTooEarly(call))) {
@@ -162,6 +161,12 @@ final class CallIntake {
       }
       admission.schedule(request);
     }
+  }
+
+  private Subscriptions.State takeInOrder(Address edge, Call call, Activation activation) {
+    return activation != null
+        ? activation.takeInOrder(edge, call)
+        : shared.subscriptions().takeInOrder(edge, call, /* likely= */ null);
   }
 
   private MethodMeters metersOf(Call call, HostedType type, HostedMethod method) {

@@ -363,8 +363,11 @@ public final class Host implements Receiver {
   }
 
   private ShardClient residenceOf(int shard) {
-    ShardClient shardClient =
-        residences.computeIfAbsent(shard, _ -> new ShardClient(shared, shard));
+    ShardClient shardClient = residences.get(shard);
+    if (shardClient == null) {
+      shardClient = new ShardClient(shared, shard);
+      residences.put(shard, shardClient);
+    }
     if (admission.isStopping()) {
       shardClient.leave();
     }

@@ -18,6 +18,7 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -31,6 +32,7 @@ import java.util.function.IntSupplier;
 final class HostAdmission {
   private static final int MAX_CALLS = 200_000;
   private static final int TEXT_OVERHEAD_BYTES = 48;
+  private static final int RECENT_CLOCKS = 64;
 
   /** Commits cross regions, and may be this many times later than usual. */
   private static final int COMMIT_TOLERANCE = 4;
@@ -64,8 +66,10 @@ final class HostAdmission {
   /** For each shard, how long its commits queue, as it counts against the target. */
   private final Map<Integer, Long> commitDelayNanos = new HashMap<>();
 
-  private ClockId latestId;
-  private Deadline.SenderClock latestClock;
+  /** Edges' lanes take turns, so each has a place here. Few share one. */
+  private final ClockId[] recentIds = new ClockId[RECENT_CLOCKS];
+
+  private final Deadline.SenderClock[] recentClocks = new Deadline.SenderClock[RECENT_CLOCKS];
   private long mailboxLagNanos;
 
   /** The wait in the mailbox or the intake: of new work, and of any call. */
@@ -124,13 +128,15 @@ final class HostAdmission {
     return deadline.notAfter(MILLISECONDS.toNanos(millisUntilGivenUp(call, wallMillis)), nowNanos);
   }
 
-  /** A lane's calls come together, so most have the clock of the one before. */
   private Deadline.SenderClock clockOf(String node, int id) {
-    if (latestId == null || latestId.id() != id || !latestId.node().equals(node)) {
-      latestId = new ClockId(node, id);
-      latestClock = edgeClocks.computeIfAbsent(latestId, _ -> new Deadline.SenderClock());
+    int place = (node.hashCode() * 7 + id) & (RECENT_CLOCKS - 1);
+    ClockId known = recentIds[place];
+    if (known == null || known.id() != id || !known.node().equals(node)) {
+      recentIds[place] = new ClockId(node, id);
+      recentClocks[place] =
+          edgeClocks.computeIfAbsent(recentIds[place], _ -> new Deadline.SenderClock());
     }
-    return latestClock;
+    return recentClocks[place];
   }
 
   /** By the wall clocks, which may be wrong. A call that names no time is never given up. */
@@ -141,7 +147,7 @@ final class HostAdmission {
   }
 
   void linkLost(String node) {
-    latestId = null;
+    Arrays.fill(recentIds, null);
     edgeClocks.keySet().removeIf(clock -> clock.node().equals(node));
   }
 

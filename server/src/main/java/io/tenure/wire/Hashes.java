@@ -6,7 +6,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
  * Hashes that decide where things are stored, so every node and every version must agree on them.
  */
 public final class Hashes {
-  private static final long FNV_BASIS = 0xcbf29ce484222325L;
+  /** Where the hash of a text starts. See {@link #next}. */
+  public static final long FNV_BASIS = 0xcbf29ce484222325L;
+
   private static final long FNV_PRIME = 0x100000001b3L;
 
   private Hashes() {}
@@ -20,13 +22,9 @@ public final class Hashes {
     return mix(hash);
   }
 
-  /** The same for so many characters. */
-  public static long of(char[] text, int start, int length) {
-    long hash = FNV_BASIS;
-    for (int i = start; i < start + length; i++) {
-      hash = (hash ^ text[i]) * FNV_PRIME;
-    }
-    return mix(hash);
+  /** One step of that, for a text that is being decoded. */
+  public static long next(long hash, int unit) {
+    return (hash ^ unit) * FNV_PRIME;
   }
 
   /** The same for text that is the first so many bytes of some UTF-8. */

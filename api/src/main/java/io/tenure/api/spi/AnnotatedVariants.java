@@ -64,7 +64,7 @@ final class AnnotatedVariants extends SerializationContexts {
     return new Context(_streamFactory, config, settings, _serializerFactory, _cache);
   }
 
-  private static final class Context extends SerializationContextExt {
+  private static final class Context extends SerializationContextExt implements ReusableContext {
     Context(
         TokenStreamFactory streams,
         SerializationConfig config,
@@ -72,6 +72,18 @@ final class AnnotatedVariants extends SerializationContexts {
         SerializerFactory serializers,
         SerializerCache cache) {
       super(streams, config, settings, serializers, cache);
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public boolean isAsNew() {
+      return _attributes == _config.getAttributes()
+          && _activeView == _config.getActiveView()
+          && _seenObjectIds == null
+          && _objectIdGenerators == null
+          && _dateFormat == null
+          && _classIntrospector == null
+          && _knownSerializers == _serializerCache.getReadOnlyLookupMap();
     }
 
     @Override

@@ -7,6 +7,7 @@ import tools.jackson.core.io.ContentReference;
 import tools.jackson.core.io.IOContext;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.UTF8StreamJsonParser;
+import tools.jackson.core.sym.ByteQuadsCanonicalizer;
 
 /**
  * Makes parsers that share no table of member names. Jackson's own factory keeps thousands of the
@@ -36,13 +37,18 @@ public final class ForgetfulJsonFactory extends JsonFactory {
     return new ForgetfulJsonFactory(settings);
   }
 
-  ReusedParser createReusedParser(ObjectReadContext context) {
+  /** One that learns names has a table of its own, which goes with it. */
+  ReusedParser createReusedParser(ObjectReadContext context, boolean learnsNames) {
+    ByteQuadsCanonicalizer names =
+        learnsNames
+            ? ByteQuadsCanonicalizer.createRoot().makeChild(0)
+            : _byteSymbolCanonicalizer.makeChildOrPlaceholder(_factoryFeatures);
     return new ReusedParser(
         context,
         _createContext(ContentReference.redacted(), false, JsonEncoding.UTF8),
         context.getStreamReadFeatures(_streamReadFeatures),
         context.getFormatReadFeatures(_formatReadFeatures),
-        _byteSymbolCanonicalizer.makeChildOrPlaceholder(_factoryFeatures));
+        names);
   }
 
   @Override

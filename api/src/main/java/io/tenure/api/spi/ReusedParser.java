@@ -2,7 +2,6 @@ package io.tenure.api.spi;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.function.Supplier;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.TreeNode;
 import tools.jackson.core.io.IOContext;
@@ -16,10 +15,19 @@ import tools.jackson.databind.deser.DeserializationContextExt;
  * A parser that its thread keeps for the next text, since making one costs as much as parsing a
  * small call. To Jackson the texts are a series of values, which it can read one after another. One
  * that has not come to the end of its text is not kept.
+ *
+ * <p>It learns the names of members, so that it need not make a string of each. Clients choose
+ * those, so one that has learnt many is not kept either, and its successor learns none.
  */
 public final class ReusedParser extends UTF8StreamJsonParser {
   /** A longer text may have made the buffers grow. */
   private static final int LONGEST_TEXT_BYTES = 4 << 10;
+
+  /** The most that the texts with new names may have in all, which bounds those names. */
+  private static final int MOST_LEARNT_BYTES = 16 << 10;
+
+  /** After so many texts, a parser that learns no names makes way for one that does. */
+  private static final int MOST_TEXTS_UNLEARNT = 4096;
 
   private static final byte[] NO_TEXT = {};
   private static final Pool OF_ARGUMENTS = new Pool(ReusedParser::forArguments);
@@ -27,26 +35,29 @@ public final class ReusedParser extends UTF8StreamJsonParser {
   /** Parsers that all have the same settings. */
   public static final class Pool {
     private final ThreadLocal<Spares> ofThread = ThreadLocal.withInitial(Spares::new);
-    private final Supplier<ReusedParser> maker;
+    private final Maker maker;
 
     /** Its parsers give only tokens, and bind no values. */
     public Pool(ForgetfulJsonFactory factory) {
-      this(() -> factory.createReusedParser(ObjectReadContext.empty()));
+      this(learnsNames -> factory.createReusedParser(ObjectReadContext.empty(), learnsNames));
     }
 
-    private Pool(Supplier<ReusedParser> maker) {
+    private Pool(Maker maker) {
       this.maker = maker;
     }
 
     /** The same thread must {@link ReusedParser#release} it, once. */
     public ReusedParser of(byte[] text, int start, int end) {
       Spares spares = ofThread.get();
-      ReusedParser parser = spares.first;
+      boolean isShort = end - start <= LONGEST_TEXT_BYTES;
+      ReusedParser parser = isShort ? spares.first : null;
       if (parser == null) {
-        parser = maker.get();
+        parser = maker.make(isShort && spares.mayLearn);
         parser.owner = spares;
+        spares.mayLearn &= !isShort;
+      } else {
+        spares.first = parser.nextSpare;
       }
-      spares.first = parser.nextSpare;
       parser.begin(text, start, end);
       return parser;
     }
@@ -55,11 +66,22 @@ public final class ReusedParser extends UTF8StreamJsonParser {
   /** A thread needs two while it reads JSON inside a string. */
   private static final class Spares {
     ReusedParser first;
+
+    /** A table costs more than it saves, if its parser is soon dropped. So few get one. */
+    boolean mayLearn = true;
+  }
+
+  private interface Maker {
+    ReusedParser make(boolean learnsNames);
   }
 
   private Spares owner;
   private ReusedParser nextSpare;
   private boolean mayBeKept;
+  private int knownNames;
+  private int learntBytes;
+  private int textBytes;
+  private int textsUnlearnt;
 
   ReusedParser(
       ObjectReadContext context,
@@ -75,17 +97,18 @@ public final class ReusedParser extends UTF8StreamJsonParser {
     return OF_ARGUMENTS.of(text, start, end);
   }
 
-  private static ReusedParser forArguments() {
+  private static ReusedParser forArguments(boolean learnsNames) {
     DeserializationContextExt context = JsonMapping.ARGUMENTS._deserializationContext();
     var factory = (ForgetfulJsonFactory) JsonMapping.ARGUMENTS.tokenStreamFactory();
-    ReusedParser parser = factory.createReusedParser(context);
+    ReusedParser parser = factory.createReusedParser(context, learnsNames);
     context.assignParser(parser);
     return parser;
   }
 
   private void begin(byte[] text, int start, int end) {
     nextSpare = null;
-    mayBeKept = end - start <= LONGEST_TEXT_BYTES;
+    textBytes = end - start;
+    mayBeKept = textBytes <= LONGEST_TEXT_BYTES;
     _closed = false;
     _inputBuffer = text;
     _inputPtr = start;
@@ -157,7 +180,7 @@ public final class ReusedParser extends UTF8StreamJsonParser {
   }
 
   public void release() {
-    if (_closed && mayBeKept) {
+    if (_closed && mayBeKept && suitsFurtherNames()) {
       _inputBuffer = NO_TEXT;
       assignCurrentValue(null);
       nextSpare = owner.first;
@@ -166,6 +189,16 @@ public final class ReusedParser extends UTF8StreamJsonParser {
       _closed = false;
       super.close();
     }
+  }
+
+  private boolean suitsFurtherNames() {
+    if (!_symbols.isCanonicalizing()) {
+      owner.mayLearn = ++textsUnlearnt == MOST_TEXTS_UNLEARNT;
+      return !owner.mayLearn;
+    }
+    learntBytes += _symbols.size() == knownNames ? 0 : textBytes;
+    knownNames = _symbols.size();
+    return learntBytes <= MOST_LEARNT_BYTES;
   }
 
   /** A user's deserializer may work with the parser's own context, and leave something in it. */

@@ -1,20 +1,18 @@
 package io.tenure.host.idempotency;
 
 import com.google.protobuf.ByteString;
-import io.tenure.api.spi.JsonMapping;
 import io.tenure.api.spi.ReusedParser;
 import io.tenure.payload.WebCalls;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ParameterForm;
+import io.tenure.runtime.binding.ArgumentText;
 import io.tenure.runtime.binding.ExactQuery;
-import io.tenure.runtime.outgoing.MarkedSets;
 import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.wire.Call;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Methods;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
 /**
@@ -25,7 +23,6 @@ import tools.jackson.core.JsonToken;
  * no difference either. Its caller works that out, because JSON does not show what was a set.
  */
 public final class Fingerprints {
-  private static final long EMPTY_OBJECT = 1;
 
   private static final long DELETE = of(Call.newBuilder().setMethod(Methods.DELETE).build());
   private static final long END_QUARANTINE =
@@ -75,8 +72,9 @@ public final class Fingerprints {
   public static long asJson(KeyedRequest request) {
     Call call = request.call;
     boolean isExact = ExactQuery.namesEveryString(call.getStringArgumentsList());
-    long sum = EMPTY_OBJECT;
-    ReusedParser parser = Arguments.parserOf(call.getArguments());
+    long sum = JsonHash.EMPTY_OBJECT;
+    ByteString json = ArgumentText.withoutByteOrderMark(call.getArguments());
+    ReusedParser parser = Arguments.parserOf(json);
     try {
       parser.nextToken();
       for (String name = parser.nextName(); name != null; name = parser.nextName()) {
@@ -88,13 +86,14 @@ public final class Fingerprints {
               case UNQUOTED -> true;
               case EITHER -> !call.getStringArgumentsList().contains(name);
             };
-        long value =
-            parser.nextToken() == JsonToken.VALUE_STRING && holdsJson
-                ? ofJsonInString(parser)
-                : ofValue(parser, false);
-        sum += ofMember(name, value);
+        boolean isString = parser.nextToken() == JsonToken.VALUE_STRING;
+        int start = (int) parser.currentTokenLocation().getByteOffset();
+        long asSent = new JsonHash(json.substring(start), /* hasMarks= */ false).value();
+        long value = isString && holdsJson ? ofJsonIn(parser.getString(), asSent) : asSent;
+        sum += JsonHash.ofMember(Hashes.of(name), value);
+        parser.skipChildren();
       }
-    } catch (JacksonException _) {
+    } catch (JacksonException | JsonHash.Malformed _) {
       return of(call);
     } finally {
       parser.release();
@@ -102,22 +101,13 @@ public final class Fingerprints {
     return Hashes.mix(Hashes.of(call.getMethod()) + sum);
   }
 
-  private static long ofJsonInString(JsonParser string) {
-    try (JsonParser inner = JsonMapping.ARGUMENTS.createParser(string.getString())) {
-      if (inner.nextToken() != null) {
-        long value = ofValue(inner, false);
-        if (inner.nextToken() == null) {
-          return value;
-        }
-      }
-    } catch (JacksonException _) {
+  private static long ofJsonIn(String text, long asString) {
+    try {
+      return new JsonHash(ByteString.copyFromUtf8(text), /* hasMarks= */ false).whole();
+    } catch (JsonHash.Malformed _) {
       // A method takes what is no JSON for a string, if it takes it at all.
+      return asString;
     }
-    return ofValue(string, false);
-  }
-
-  private static long ofMember(String name, long value) {
-    return Hashes.mix(Hashes.of(name) * 31 + value);
   }
 
   public static boolean isUnorderedOf(Call call, long fingerprint) {
@@ -125,41 +115,11 @@ public final class Fingerprints {
   }
 
   private static long of(long method, ByteString json, boolean hasMarks) {
-    ReusedParser parser = Arguments.parserOf(json);
+    var arguments = new JsonHash(ArgumentText.withoutByteOrderMark(json), hasMarks);
     try {
-      long arguments = parser.nextToken() == null ? EMPTY_OBJECT : ofValue(parser, hasMarks);
-      return parser.nextToken() == null ? Hashes.mix(method + arguments) : method;
-    } catch (JacksonException malformed) {
+      return Hashes.mix(method + (arguments.isAtEnd() ? JsonHash.EMPTY_OBJECT : arguments.whole()));
+    } catch (JsonHash.Malformed _) {
       return method;
-    } finally {
-      parser.release();
     }
-  }
-
-  private static long ofValue(JsonParser parser, boolean hasMarks) {
-    JsonToken token = parser.currentToken();
-    if (token == JsonToken.START_OBJECT) {
-      long sum = EMPTY_OBJECT;
-      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-        parser.nextToken();
-        sum += ofMember(name, ofValue(parser, hasMarks));
-      }
-      return sum;
-    }
-    if (token == JsonToken.START_ARRAY) {
-      long chain = 2;
-      boolean isSet =
-          parser.nextToken() == JsonToken.VALUE_STRING
-              && hasMarks
-              && parser.getString().equals(MarkedSets.MARK);
-      for (; parser.currentToken() != JsonToken.END_ARRAY; parser.nextToken()) {
-        long element = ofValue(parser, hasMarks);
-        chain = isSet ? chain + Hashes.mix(element) : Hashes.mix(chain * 31 + element);
-      }
-      return chain;
-    }
-    char[] text = parser.getStringCharacters();
-    return Hashes.of(text, parser.getStringOffset(), parser.getStringLength())
-        + (token == JsonToken.VALUE_STRING ? 1 : 0);
   }
 }

@@ -19,6 +19,7 @@ import io.tenure.host.turn.Turn;
 import io.tenure.host.turn.TurnPlan;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
+import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Commit;
@@ -93,8 +94,23 @@ public final class Activation extends TimedResident
    * sum means nothing.
    */
   int touch(int depth) {
-    int own = depth == 0 ? object.hashCode() + chargedBytes : depth == 1 ? object.length() : 0;
+    int own =
+        switch (depth) {
+          case 0 -> chargedBytes + (int) attached.usedSinceCallNanos;
+          case 1 -> object.length() + attached.touchSubscriptions();
+          default -> 0;
+        };
     return own + (live == null ? 0 : live.touch(depth));
+  }
+
+  /** Returns null unless this socket's call is the next of its subscription, which then ends. */
+  public Subscriptions.State takeInOrder(Address edge, Call call) {
+    Subscriptions.State taken =
+        tenancy.shared.subscriptions().takeInOrder(edge, call, attached.latestCaller);
+    if (taken != null && !taken.equals(attached.latestCaller)) {
+      attach().latestCaller = taken;
+    }
+    return taken;
   }
 
   public boolean isGranted() {
@@ -122,8 +138,7 @@ public final class Activation extends TimedResident
 
   private TurnRunner runner() {
     if (runner == null) {
-      runner = new TurnRunner(this, live);
-      tenancy.runners.take(runner);
+      runner = tenancy.runners.takeFor(this, live);
     }
     return runner;
   }
@@ -196,7 +211,9 @@ public final class Activation extends TimedResident
 
   /** Its type if it has one, and the host's present code has the same. Otherwise null. */
   public HostedType presentType() {
-    return hasOutdatedType() ? null : type;
+    // Jars that are replaced within one version have every activation retire.
+    boolean isKnownPresent = !retiring && tenancy.shared.fence().present().equals(version);
+    return isKnownPresent || !hasOutdatedType() ? type : null;
   }
 
   /**
@@ -585,6 +602,7 @@ public final class Activation extends TimedResident
     if (attached.presence != null) {
       attached.presence.unsubscribed(id);
     }
+    attach().latestCaller = null;
     attach().subscribers =
         attached.subscribers.stream().filter(other -> !other.equals(id)).toList();
     rest();
@@ -604,8 +622,7 @@ public final class Activation extends TimedResident
 
   private void dropRunnerIfSpent() {
     if (runner != null && (closed || runner.isSpent())) {
-      runner.stopWaiting();
-      runner.leaveLine();
+      runner.dismiss();
       runner = null;
     }
   }

@@ -17,6 +17,9 @@ final class Attachments {
 
   List<Subscriptions.Id> subscribers = List.of();
 
+  /** The subscription that has made the latest call of a socket, or null. */
+  Subscriptions.State latestCaller;
+
   /** Null until presence is of use to somebody. */
   HostPresence presence;
 
@@ -30,4 +33,9 @@ final class Attachments {
 
   /** By how much the object's last use, such as having subscribers, is later than its last call. */
   long usedSinceCallNanos;
+
+  /** See {@link Activation#touch}. */
+  int touchSubscriptions() {
+    return subscribers.size() + (latestCaller != null && latestCaller.hasEnded() ? 1 : 0);
+  }
 }

@@ -27,7 +27,7 @@ final class CallOuts {
   private final LiveObject live;
 
   CallOuts(TurnRunner runner) {
-    this.runner = runner;
+    this.runner = runner.pin();
     this.activation = runner.activation;
     this.tenancy = runner.tenancy;
     this.waiting = runner.waiting;
@@ -147,9 +147,9 @@ final class CallOuts {
     // While another turn uses the cache, the object is not prepared, and a signal changes no row.
     Turn turn = runner.phase == TurnRunner.Phase.WORKING ? Turn.onEmptyState() : live.newTurn();
     var answer = (Start.Answer) request.work.prepare(request, activation, turn);
-    runner
-        .committer()
-        .send(runner.committer().commit(request, turn, answer.record(), answer.reply()));
+    tenancy.committer.send(
+        activation,
+        tenancy.committer.commit(activation, request, turn, answer.record(), answer.reply()));
     if (wasLocked) {
       activation.promiseChanged();
     }

@@ -24,6 +24,7 @@ final class CallQueue {
 
   private final ArrayDeque<Request> waiting = new ArrayDeque<>(1);
   private Backlog backlog;
+  private boolean hasGrown;
 
   boolean isEmpty() {
     return waiting.isEmpty();
@@ -103,6 +104,12 @@ final class CallQueue {
     }
     request.queuedAt(nowNanos);
     waiting.add(request);
+    hasGrown |= waiting.size() > SHORTEST_QUEUE;
+  }
+
+  /** Whether it is empty, has measured nothing, and takes little memory. */
+  boolean isAsNew() {
+    return waiting.isEmpty() && backlog == null && !hasGrown;
   }
 
   /** Only while no call is running. */

@@ -9,39 +9,48 @@ import java.util.function.Supplier;
 
 /**
  * One run of an object's code for the first of its calls. Only {@link #run} may be off the loop.
+ * One that has finished is used for its runner's next run.
  */
 final class CodeRun extends TurnTask {
-  final Request request;
-  final Turn turn;
-  final long scheduledNanos;
+  Request request;
+  Turn turn;
+  long scheduledNanos;
 
   /** Whether it began with plain fields that an earlier turn may have filled. */
-  final boolean isOnUsedInstance;
+  boolean isOnUsedInstance;
 
   private final TurnRunner runner;
-  private final Supplier<Outcome> code;
-  private final int expectedBytes;
   private final NodeBudget.Claim room;
-  private final Ticket.Mode mode;
+  private Supplier<Outcome> code;
+  private int expectedBytes;
+  private Ticket.Mode mode;
 
-  CodeRun(
-      TurnRunner runner,
+  CodeRun(TurnRunner runner) {
+    this.runner = runner;
+    this.room = runner.tenancy.shared.buffers().node().new Claim();
+  }
+
+  void begin(
       Request request,
       Turn turn,
       Supplier<Outcome> code,
       boolean isOnUsedInstance,
       Ticket.Mode mode,
       long nowNanos) {
-    this.runner = runner;
     this.request = request;
     this.turn = turn;
     this.code = request.trace() == null ? code : request.trace().aroundTurn(code);
     this.isOnUsedInstance = isOnUsedInstance;
     this.mode = mode;
     this.scheduledNanos = nowNanos;
-    HostContext shared = runner.tenancy.shared;
-    this.expectedBytes = shared.outputSizes().expectedBytes(request);
-    this.room = shared.buffers().node().new Claim();
+    this.expectedBytes = runner.tenancy.shared.outputSizes().expectedBytes(request);
+  }
+
+  /** Lets go of all that the run has read and written, and of its classes. */
+  void clear() {
+    request = null;
+    turn = null;
+    code = null;
   }
 
   @Override
@@ -81,7 +90,7 @@ final class CodeRun extends TurnTask {
 
   @Override
   public void finished(Outcome outcome, long ranNanos, long nowNanos) {
-    room.release();
+    room.empty();
     runner.finished(this, outcome, ranNanos, nowNanos);
   }
 

@@ -6,7 +6,6 @@ import io.tenure.host.idempotency.Fingerprints;
 import io.tenure.host.idempotency.StrangersKeys;
 import io.tenure.host.idempotency.UsualSpelling;
 import io.tenure.host.turn.ClosedSockets;
-import io.tenure.host.turn.StagedWrites;
 import io.tenure.host.turn.Turn;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallerKeys;
@@ -22,22 +21,23 @@ import io.tenure.wire.Status;
  * The last part of a {@link TurnRunner}'s work: it sends a turn's commit, and has its output wait
  * for that.
  */
-record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
+record Committer(Tenancy tenancy) {
   /** Enough for a usual name, a key, and the headers of a commit. */
   private static final int FIXED_BYTES = 192;
 
   /**
    * Commits the turn, with the key's record unless that is null, and returns what it will send out.
    */
-  Response commit(Request request, Turn turn, KeyDraft record, Reply.Builder reply) {
+  Response commit(
+      Activation activation, Request request, Turn turn, KeyDraft record, Reply.Builder reply) {
     turn.numberSilentDeletion();
     Events events = null;
     if ((!turn.events().isEmpty() || turn.deletesObject()) && !activation.subscribers().isEmpty()) {
       long first = turn.lastEvent() - turn.events().size() + 1;
       events = Events.of(first, turn.events(), turn.deletesObject());
     }
-    int commitBytes = save(request, turn, record);
-    reply.setTenancy(tenancy.id()).setEpoch(live.epoch);
+    int commitBytes = save(activation, request, turn, record);
+    reply.setTenancy(tenancy.id()).setEpoch(activation.epoch());
     if (request.call.getOrigin().hasAge()) {
       reply.setAgeClockMillis(tenancy.shared.messaging().ageClock.nowMillis());
     }
@@ -53,7 +53,7 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
   }
 
   /** Hands the response to the output gate. */
-  void send(Response response) {
+  void send(Activation activation, Response response) {
     // A later batch that is applied proves, without any clock, that the lease was still ours.
     // A write has such a batch already, and its events must not fall behind those of the next.
     boolean confirms =
@@ -61,7 +61,7 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
             && !leavesStep(response)
             && response.events() == null
             && response.direct().isEmpty();
-    tenancy.hold(confirms ? tenancy.nextBatch() : live.lastBatch(), response);
+    tenancy.hold(confirms ? tenancy.nextBatch() : activation.live().lastBatch(), response);
   }
 
   /** A vote or a check confirms a step before anything comes of its answer. */
@@ -72,12 +72,13 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
   }
 
   /** Sends the commit unless it is empty, and returns its size or 0. The record may be null. */
-  int save(Request request, Turn turn, KeyDraft ordinary) {
+  int save(Activation activation, Request request, Turn turn, KeyDraft ordinary) {
     boolean isAsUsual = ordinary == null || (request.isOrdinary() && request.usualSpelling == null);
     KeyDraft record = isAsUsual ? ordinary : recordToStore(request, turn, ordinary);
     if (record == null && !turn.needsCommit()) {
       return 0;
     }
+    LiveObject live = activation.live();
     int expectedBytes =
         turn.expectedCommitBytes() + FIXED_BYTES + (record == null ? 0 : record.value().size());
     Commit.Builder next =
@@ -86,7 +87,7 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
     CommitStream.Added added =
         tenancy.stream.endCommit(record == null ? next : next.setKey(record));
     Commit commit = added.commit();
-    committed(request, commit, added.batch(), turn.staged());
+    committed(activation, request, commit, added.batch(), turn);
     if (record != null) {
       tenancy.recentKeys.add(live.keys, commit.key(), added.batch(), tenancy.passNanos());
     }
@@ -146,11 +147,12 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
     }
   }
 
-  private void committed(Request request, Commit commit, long batch, StagedWrites staged) {
+  private void committed(
+      Activation activation, Request request, Commit commit, long batch, Turn turn) {
     assert !activation.isPrepared() || request.call.getMethod().equals(Methods.PREPARE)
         : "no commit may come between a promise and its verdict";
     tenancy.shared.commits().increment();
     activation.committing(request, commit, batch);
-    live.committed(commit, batch, staged);
+    activation.live().committed(commit, batch, turn);
   }
 }

@@ -14,7 +14,7 @@ final class Expiry {
   private final LiveObject live;
 
   Expiry(TurnRunner runner) {
-    this.runner = runner;
+    this.runner = runner.pin();
     this.activation = runner.activation;
     this.tenancy = runner.tenancy;
     this.waiting = runner.waiting;

@@ -219,8 +219,8 @@ public final class LiveObject {
     committed(commit, batch, null);
   }
 
-  /** The commit's writes may have been staged. If not, that is null. */
-  public void committed(Commit commit, long batch, StagedWrites staged) {
+  /** The turn is the one that has made the commit, or null if that is gone. */
+  public void committed(Commit commit, long batch, Turn turn) {
     assert batch >= lastBatch : "an object's commits travel in the order of their batches";
     sequence = commit.sequence();
     if (commit.rare().getHasNoOldKeys()) {
@@ -234,6 +234,7 @@ public final class LiveObject {
     lastEvent += commit.eventCount();
     lastBatch = batch;
     isKnownToBeListed = !commit.deletesObject() && (isKnownToBeListed || plainlyCreates(commit));
+    StagedWrites staged = turn == null ? null : turn.staged();
     StateCache prepared = staged == null ? null : staged.cacheAfter(commit, batch);
     if (prepared != null) {
       cache = prepared;
@@ -244,6 +245,10 @@ public final class LiveObject {
     }
     for (KeyRange keys : commit.rare().getClearsList()) {
       cache.clear(keys, batch);
+    }
+    if (turn != null) {
+      turn.writeTo(cache, batch);
+      return;
     }
     for (Commit.Parts write = commit.parts(); write.nextWrite(); ) {
       cache.write(write, batch);

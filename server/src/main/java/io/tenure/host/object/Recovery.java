@@ -31,7 +31,7 @@ final class Recovery {
   private final LiveObject live;
 
   Recovery(TurnRunner runner) {
-    this.runner = runner;
+    this.runner = runner.pin();
     this.activation = runner.activation;
     this.tenancy = runner.tenancy;
     this.waiting = runner.waiting;

@@ -16,7 +16,7 @@ final class StateLoader {
   private final LiveObject live;
 
   StateLoader(TurnRunner runner) {
-    this.runner = runner;
+    this.runner = runner.pin();
     this.activation = runner.activation;
     this.tenancy = runner.tenancy;
     this.waiting = runner.waiting;

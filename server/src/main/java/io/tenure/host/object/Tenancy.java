@@ -7,7 +7,6 @@ import io.tenure.host.idempotency.RecentKeys;
 import io.tenure.host.lease.ClaimQueue;
 import io.tenure.host.lease.HeldShares;
 import io.tenure.host.lease.TenancyClock;
-import io.tenure.host.state.IntrusiveList;
 import io.tenure.host.state.Loads;
 import io.tenure.host.turn.Messaging;
 import io.tenure.host.turn.TenancyView;
@@ -48,8 +47,9 @@ public final class Tenancy implements TenancyView {
   public final RecentKeys recentKeys;
   public final Activations activations;
 
-  /** The runners of those that are not at rest. */
-  public final IntrusiveList<TurnRunner> runners = new IntrusiveList<>();
+  public final Runners runners = new Runners(this);
+
+  final Committer committer = new Committer(this);
 
   /** That of the leader which opened it, as {@link io.tenure.wire.Terms} rounds it. */
   final long roundedTerm;

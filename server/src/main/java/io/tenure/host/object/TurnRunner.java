@@ -31,9 +31,9 @@ import java.util.function.Supplier;
  *
  * <p>This is the way of an ordinary turn. The others branch off it, to {@link StateLoader}, {@link
  * CallOuts}, {@link UpkeepRun}, {@link Recovery} and {@link Expiry}. Most objects are at rest, and
- * then have no runner.
+ * then have no runner: see {@link Runners}.
  */
-public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
+final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   /** After so many runs of one call have lacked state, the next is a {@link WaitingRun}. */
   private static final int MOST_RESTARTS = 3;
 
@@ -47,8 +47,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   }
 
   final CallQueue waiting = new CallQueue();
-  public final Activation activation;
   final Tenancy tenancy;
+
+  /** Null while it is spare. */
+  Activation activation;
 
   /** Null until the claim has been granted. */
   LiveObject live;
@@ -86,11 +88,49 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   /** What the turns have taken since the object was last at rest, with their waits for threads. */
   private long allTurnsNanos;
 
-  TurnRunner(Activation activation, LiveObject live) {
-    this.activation = activation;
-    this.tenancy = activation.tenancy;
-    this.live = live;
-    this.endedNanos = activation.lastUsedNanos();
+  /** Null while its code runs or waits to. One that is abandoned never comes back. */
+  private CodeRun spareRun;
+
+  private boolean isDismissed;
+  private boolean isPinned;
+
+  TurnRunner(Tenancy tenancy) {
+    this.tenancy = tenancy;
+  }
+
+  /** For a new one, or a spare one. */
+  void begin(Activation owner, LiveObject granted) {
+    activation = owner;
+    live = granted;
+    endedNanos = owner.lastUsedNanos();
+    isDismissed = false;
+  }
+
+  /** Whatever keeps a reference to the runner must call this. It then serves no other object. */
+  TurnRunner pin() {
+    isPinned = true;
+    return this;
+  }
+
+  /** Its object has come to rest, or has been closed. */
+  void dismiss() {
+    stopWaiting();
+    leaveLine();
+    isDismissed = true;
+  }
+
+  /** Only for the end of a run, when no other method of the runner is in progress. */
+  private void becomeSpareIfDismissed() {
+    if (isDismissed && !isPinned && !activation.isClosed() && waiting.isAsNew() && upkeep == null) {
+      assert phase == Phase.READY && misses == 0 && isSpent() : "a spare runner remembers nothing";
+      activation = null;
+      live = null;
+      latestForecast = null;
+      turnNanos = 0;
+      codeNanos = 0;
+      allTurnsNanos = 0;
+      tenancy.runners.keepSpare(this);
+    }
   }
 
   void granted(LiveObject granted) {
@@ -211,6 +251,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   private Turn savedTurnOr(Turn ordinary, Request request) {
     if (savedState == null && SavedState.wouldHelp(request, activation)) {
+      pin();
       savedState = new SavedState(activation, () -> savedState = null);
     }
     return savedState == null ? ordinary : savedState.chooseTurn(request, ordinary);
@@ -258,7 +299,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       waitThroughLoop(request, turn, /* isUpkeep= */ false);
       mode = Ticket.Mode.WAITING;
     }
-    turns.run(new CodeRun(this, request, turn, code, isOnUsedInstance, mode, nowNanos));
+    CodeRun run = spareRun != null ? spareRun : new CodeRun(this);
+    spareRun = null;
+    run.begin(request, turn, code, isOnUsedInstance, mode, nowNanos);
+    turns.run(run);
   }
 
   /** Gives the turn what it has from its caller, and from its earlier runs. */
@@ -349,7 +393,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       live.hadTurn(codeNanos, endedNanos);
       end(turn, outcome);
     }
+    run.clear();
+    spareRun = run;
     activation.advance();
+    becomeSpareIfDismissed();
   }
 
   /** Deals with a run whose own outcome does not count. Returns false for any other. */
@@ -410,7 +457,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   /** Commits a turn that comes before the first call's own. The record may be null. */
   void saveAside(Turn turn, KeyDraft record) {
-    var _ = committer().save(waiting.first(), turn, record);
+    var _ = tenancy.committer.save(activation, waiting.first(), turn, record);
   }
 
   void trimCache() {
@@ -448,7 +495,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         && outcome instanceof Outcome.Returned
         && !isStep) {
       phase = Phase.WORKING;
-      commitInSlices(turn, outcome, live.stage(turn));
+      pin().commitInSlices(turn, outcome, live.stage(turn));
     } else {
       commit(turn, outcome);
     }
@@ -523,8 +570,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
    */
   void finish(Turn turn, KeyDraft record, Reply.Builder reply, Outcome outcome) {
     Request request = waiting.first();
-    Committer committer = committer();
-    Response response = committer.commit(request, turn, record, reply);
+    Response response = tenancy.committer.commit(activation, request, turn, record, reply);
     if (outcome != null && request.calls() != null) {
       request.calls().committed(outcome);
     }
@@ -546,7 +592,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (savedState != null && savedState.end(request)) {
       tenancy.hold(tenancy.lastAppliedBatch(), response);
     } else {
-      committer.send(response);
+      tenancy.committer.send(activation, response);
     }
     if (waiting.hasBacklog()) {
       waiting.takeExcess().forEach(activation::shed);
@@ -581,14 +627,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   }
 
   WoundWait woundWait() {
-    return new WoundWait(activation, this, waiting);
+    return new WoundWait(activation, pin(), waiting);
   }
 
   private Repeats repeats() {
     return new Repeats(activation, tenancy, live.keys);
-  }
-
-  Committer committer() {
-    return new Committer(activation, tenancy, live);
   }
 }

@@ -20,7 +20,7 @@ final class UpkeepRun extends TurnTask {
   private final String kind;
 
   UpkeepRun(TurnRunner runner, Upkeep due, Turn turn, String typeName) {
-    this.runner = runner;
+    this.runner = runner.pin();
     this.tenancy = runner.tenancy;
     this.due = due;
     this.turn = turn;

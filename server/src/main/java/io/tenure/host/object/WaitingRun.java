@@ -67,7 +67,7 @@ final class WaitingRun implements Turn.Waiter {
     Consumer<CompletableFuture<Boolean>> commit =
         answer -> {
           makeRoom();
-          var _ = new Committer(activation, tenancy, activation.live()).save(request, early, null);
+          var _ = tenancy.committer.save(activation, request, early, null);
           activation.advance();
           activation.onceDurable(new Saved(answer));
         };

@@ -44,6 +44,8 @@ public final class Subscriptions {
   /** One subscription, from its start to its end. */
   public static final class State {
     private final RoomOwner activation;
+    private final Address edge;
+    private final long number;
     private long lastCall;
     private long lastMessage;
     private boolean refusesCalls;
@@ -52,7 +54,9 @@ public final class Subscriptions {
     /** What its last report has left the host holding. */
     private long presenceBytes;
 
-    private State(RoomOwner activation) {
+    private State(Id id, RoomOwner activation) {
+      this.edge = id.edge();
+      this.number = id.number();
       this.activation = activation;
     }
 
@@ -85,7 +89,7 @@ public final class Subscriptions {
       return false;
     }
     quotas.charge(id.edge().node(), OVERHEAD_BYTES);
-    all.put(id, new State(activation));
+    all.put(id, new State(id, activation));
     activation.subscribed(id);
     return true;
   }
@@ -105,15 +109,23 @@ public final class Subscriptions {
     }
   }
 
-  /** Returns null unless this call is the next of its subscription, which then ends. */
-  public State takeInOrder(Address edge, Call call) {
-    var id = new Id(edge, call.subscription());
-    State state = all.get(id);
+  /**
+   * Returns null unless this call is the next of its subscription, which then ends.
+   *
+   * @param likely null, or one that saves the search if it is the call's
+   */
+  public State takeInOrder(Address edge, Call call, State likely) {
+    boolean isLikely =
+        likely != null
+            && likely.number == call.subscription()
+            && likely.edge.equals(edge)
+            && !likely.hasEnded;
+    State state = isLikely ? likely : all.get(new Id(edge, call.subscription()));
     if (state != null && !state.refusesCalls && call.number() == state.lastCall + 1) {
       state.lastCall++;
       return state;
     }
-    end(id);
+    end(new Id(edge, call.subscription()));
     return null;
   }
 

@@ -262,7 +262,7 @@ public final class ShardClient implements DeploymentFence.ShardView {
 
   public void dropExpiredCalls() {
     if (tenancy != null) {
-      tenancy.runners.toList().forEach(runner -> runner.activation.dropExpired());
+      tenancy.runners.activations().forEach(Activation::dropExpired);
     }
   }
 
@@ -542,7 +542,7 @@ public final class ShardClient implements DeploymentFence.ShardView {
     awaitingTenancy.forEach(request -> request.reply(Status.SHARD_UNREACHABLE));
     awaitingTenancy.clear();
     if (tenancy != null) {
-      tenancy.runners.toList().forEach(runner -> runner.activation.turnAway(UNREACHABLE));
+      tenancy.runners.activations().forEach(activation -> activation.turnAway(UNREACHABLE));
     }
   }
 

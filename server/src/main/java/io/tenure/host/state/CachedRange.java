@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.flow.HeapSizes;
 import io.tenure.runtime.Rows;
+import io.tenure.runtime.values.ByteSpan;
 import io.tenure.wire.StateKeys;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -24,7 +25,7 @@ import java.util.Arrays;
  * is copied when it is read, and overwritten where it lies unless the array is shared. Otherwise
  * each such write would leave a new array for the collector to keep.
  *
- * <p>A large value has a range to itself, and is not copied, since its commit holds it too.
+ * <p>A large value has a range to itself, and is not copied.
  */
 public final class CachedRange {
   private static final int MOST_ENTRIES = 32;
@@ -111,6 +112,19 @@ public final class CachedRange {
     touched = sum;
   }
 
+  /** The same for all keys, before a search that would wait for one after another. */
+  void touchKeys() {
+    int sum = 0;
+    for (int slot : slots) {
+      sum += rows[(char) slot];
+    }
+    touched = sum;
+  }
+
+  boolean startsAbove(byte[] key) {
+    return Arrays.compareUnsigned(key, from) < 0;
+  }
+
   boolean endsAbove(byte[] key) {
     byte[] limit = to;
     boolean differAtOnce = key.length > 0 && limit.length > 0 && key[0] != limit[0];
@@ -174,18 +188,29 @@ public final class CachedRange {
       slots = more;
     }
     if (rowBytes > rows.length - end) {
-      repack(otherBytes + otherBytes / SPARE_PARTS + rowBytes, index);
+      repack(
+          otherBytes + Math.max(otherBytes / SPARE_PARTS, spareToGrow(otherBytes)) + rowBytes,
+          index);
     }
     CHARS.set(rows, end, (char) key.length);
     INTS.set(rows, end + VALUE_LENGTH_START, copied.size());
     System.arraycopy(key, 0, rows, end + KEY_START, key.length);
     copied.copyTo(rows, end + KEY_START + key.length);
-    largeValue = isLarge ? value : null;
+    largeValue = isLarge ? ByteSpan.withoutWaste(value) : null;
     assert end <= Character.MAX_VALUE : "a larger array holds a single row, and has no room left";
     slots[index] = hashOf(key) << Character.SIZE | end;
     end += rowBytes;
     liveBytes = otherBytes + rowBytes;
     return true;
+  }
+
+  /**
+   * A range that others come before is a small part of its object. So it doubles until it is half
+   * full, and a log's entries move less often.
+   */
+  private int spareToGrow(int heldBytes) {
+    boolean isSmallPart = from.length > 0 && slots.length <= MOST_ENTRIES / 2;
+    return isSmallPart ? Math.min(heldBytes, MOST_BYTES / 4) : 0;
   }
 
   private boolean tryToOverwrite(int start, ByteString value) {
@@ -223,15 +248,23 @@ public final class CachedRange {
 
   /**
    * Gives up its upper half; or its logs' entries, which fall out of use while the rest stays. If
-   * it has only one entry, it parts that from the key.
+   * the key comes after all of its entries, as in a log, they stay where they are. If it has only
+   * one entry, it parts that from the key.
    */
   CachedRange splitFor(byte[] key) {
+    int eager = countBelow(LAZY_KEYS);
     byte[] border;
-    if (slots.length == 1) {
-      border = countBelow(key) == 1 ? key : keyOf(0);
+    if (eager > 0 && eager < slots.length) {
+      border = keyOf(eager);
+    } else if (countBelow(key) == slots.length) {
+      byte[] last = keyOf(slots.length - 1);
+      var empty = new CachedRange(Arrays.copyOf(last, last.length + 1), to);
+      empty.lastBatch = lastBatch;
+      empty.lastUsedTurn = lastUsedTurn;
+      to = empty.from;
+      return empty;
     } else {
-      int eager = countBelow(LAZY_KEYS);
-      border = keyOf(eager > 0 && eager < slots.length ? eager : slots.length / 2);
+      border = keyOf(slots.length / 2);
     }
     int kept = countBelow(border);
     CachedRange upper = copy(border, to, kept, slots.length);

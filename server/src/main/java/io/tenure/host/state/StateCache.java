@@ -48,6 +48,9 @@ public final class StateCache {
   /** The others by their starts, or null. */
   private TreeMap<byte[], CachedRange> later;
 
+  /** The one of those that was found last, such as the end of a log. It may be null. */
+  private CachedRange latest;
+
   /**
    * What {@link #count} has found so far, in ranges that have not been written since. Mostly null.
    */
@@ -75,7 +78,10 @@ public final class StateCache {
     if (depth == 0 || first == null) {
       return bytes;
     }
-    return depth == 1 ? first.lastUsedTurn : first.touch();
+    int sum = depth == 1 ? first.lastUsedTurn : first.touch();
+    return latest == null
+        ? sum
+        : sum + (depth == 1 ? latest.lastUsedTurn : latest.touch() + latest.from.length);
   }
 
   public void startTurn() {
@@ -87,8 +93,16 @@ public final class StateCache {
     if (first != null && first.endsAbove(key)) {
       return used(first);
     }
+    CachedRange likely = latest;
+    if (likely != null && !likely.startsAbove(key) && likely.endsAbove(key)) {
+      return used(likely);
+    }
     Map.Entry<byte[], CachedRange> found = later == null ? null : later.floorEntry(key);
-    return found != null && found.getValue().endsAbove(key) ? used(found.getValue()) : null;
+    if (found == null || !found.getValue().endsAbove(key)) {
+      return null;
+    }
+    latest = found.getValue();
+    return used(found.getValue());
   }
 
   private CachedRange stretchJustBelow(byte[] key) {
@@ -115,6 +129,7 @@ public final class StateCache {
       if (stretch == null) {
         return key;
       }
+      stretch.touchKeys();
       int start = stretch.countBelow(key);
       int end =
           (int)
@@ -137,6 +152,7 @@ public final class StateCache {
       if (stretch == null) {
         return key;
       }
+      stretch.touchKeys();
       int end = stretch.countBelow(key);
       int start = (int) Math.max(stretch.countBelow(from), end - (limit - found.size()));
       stretch.touchRows(start, end);
@@ -372,6 +388,7 @@ public final class StateCache {
       first = null;
     } else {
       later.remove(stretch.from);
+      latest = null;
       bytes -= LATER_STRETCH_BYTES;
     }
   }

@@ -9,6 +9,7 @@ import io.tenure.host.turn.TurnWrites.Write;
 import io.tenure.runtime.Rows;
 import io.tenure.runtime.TurnState.NotLoaded;
 import io.tenure.runtime.TurnState.Vicinity;
+import io.tenure.runtime.values.ByteSpan;
 import io.tenure.wire.Load;
 import io.tenure.wire.StateKeys;
 import java.util.ArrayList;
@@ -59,8 +60,8 @@ record RowReader(Turn turn, StateCache cache, TurnWrites writes) {
   }
 
   Rows group(ByteString from, ByteString to, Supplier<Vicinity> vicinity) {
-    byte[] lower = from.toByteArray();
-    byte[] upper = to.toByteArray();
+    byte[] lower = ByteSpan.arrayOf(from);
+    byte[] upper = ByteSpan.arrayOf(to);
     var found = new Rows(Turn.LEAST_TO_LOAD);
     boolean hasLoaded = false;
     while (readKnown(lower, upper, Integer.MAX_VALUE, /* downwards= */ false, found) != null) {
@@ -79,8 +80,8 @@ record RowReader(Turn turn, StateCache cache, TurnWrites writes) {
 
   List<Map.Entry<ByteString, ByteString>> range(
       ByteString from, ByteString to, int limit, boolean downwards) {
-    byte[] lower = from.toByteArray();
-    byte[] upper = to.toByteArray();
+    byte[] lower = ByteSpan.arrayOf(from);
+    byte[] upper = ByteSpan.arrayOf(to);
     if (limit <= 0 || Arrays.compareUnsigned(lower, upper) >= 0) {
       return List.of();
     }
@@ -128,7 +129,7 @@ record RowReader(Turn turn, StateCache cache, TurnWrites writes) {
   }
 
   long count(ByteString from, ByteString to) {
-    List<Write> written = writtenWithin(from.toByteArray(), to.toByteArray());
+    List<Write> written = writtenWithin(ByteSpan.arrayOf(from), ByteSpan.arrayOf(to));
     List<ByteString> keys = written.stream().map(RowReader::keyOf).toList();
     long added = 0;
     for (int i = 0; i < keys.size(); i++) {

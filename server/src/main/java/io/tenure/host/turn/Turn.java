@@ -15,6 +15,7 @@ import io.tenure.runtime.Turns;
 import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.runtime.outgoing.Outgoing;
+import io.tenure.runtime.values.ByteSpan;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.KeyRange;
@@ -125,7 +126,7 @@ public final class Turn implements TurnState {
 
   @Override
   public ByteString get(ByteString key) {
-    byte[] bytes = key.toByteArray();
+    byte[] bytes = ByteSpan.arrayOf(key);
     Write written = writes == null ? null : writes.find(bytes);
     if (written != null) {
       return written.value;
@@ -303,7 +304,7 @@ public final class Turn implements TurnState {
   private void write(ByteString key, ByteString value, Entry entry) {
     writes = writes != null ? writes : new TurnWrites();
     int countBefore = writes.size();
-    Write write = writes.findOrAdd(key.toByteArray());
+    Write write = writes.findOrAdd(ByteSpan.arrayOf(key));
     int replacedBytes = writes.size() == countBefore ? bytesOf(write) : 0;
     write.set(value, entry);
     if (rare.staged != null) {
@@ -478,6 +479,13 @@ public final class Turn implements TurnState {
     }
     if (rare.needCommit()) {
       rare.addTo(commit.rare());
+    }
+  }
+
+  /** Has a cache take the writes that {@link #addTo} has added to the commit in this batch. */
+  public void writeTo(StateCache target, long batch) {
+    for (Write write = writes == null ? null : writes.first(); write != null; write = write.next) {
+      target.write(write.key, write.value, batch);
     }
   }
 

@@ -22,10 +22,17 @@ final class JsonOutput extends OutputStream {
   private byte[] gathered = new byte[FIRST_BYTES];
 
   private int gatheredBytes;
+  private boolean expectsLastPiece;
 
   void limit(String name, int mostBytes) {
     what = name;
     limitBytes = mostBytes;
+    expectsLastPiece = false;
+  }
+
+  /** Most values come in that one piece, and are then copied only once. */
+  void expectLastPiece() {
+    expectsLastPiece = true;
   }
 
   @Override
@@ -37,6 +44,10 @@ final class JsonOutput extends OutputStream {
   public void write(byte[] more, int offset, int length) {
     if (length > limitBytes - joined.size() - gatheredBytes) {
       throw new Violation(what + " is larger than " + (limitBytes >> 20) + " MiB");
+    }
+    if (expectsLastPiece && gatheredBytes == 0 && joined.isEmpty()) {
+      joined = ByteString.copyFrom(more, offset, length);
+      return;
     }
     if (length > JOINED_BYTES - gatheredBytes) {
       TurnThread.noteOutput(gatheredBytes);
@@ -60,7 +71,8 @@ final class JsonOutput extends OutputStream {
   }
 
   private ByteString join() {
-    ByteString last = ByteString.copyFrom(gathered, 0, gatheredBytes);
+    ByteString last =
+        gatheredBytes == 0 ? ByteString.EMPTY : ByteString.copyFrom(gathered, 0, gatheredBytes);
     ByteString all = joined.isEmpty() ? last : joined.concat(last);
     joined = ByteString.EMPTY;
 

@@ -2,6 +2,8 @@ package io.tenure.runtime.binding;
 
 import com.google.protobuf.ByteString;
 import io.tenure.api.spi.JsonMapping;
+import io.tenure.api.spi.ReusableContext;
+import java.lang.ref.WeakReference;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.SerializableString;
@@ -14,8 +16,8 @@ import tools.jackson.databind.ser.SerializationContextExt;
 
 /**
  * A generator that its thread keeps for the next value, since making one costs more than writing a
- * small result. To Jackson the values are a series with nothing between them. Each has a context of
- * its own, so nothing of a jar is kept.
+ * small result. To Jackson the values are a series with nothing between them. Between them it holds
+ * Jackson's context only weakly, so nothing of a jar is kept.
  */
 final class ReusedGenerator extends ObjectWriteContext.Base {
   private static final ThreadLocal<ReusedGenerator> OF_THREAD = new ThreadLocal<>();
@@ -27,21 +29,23 @@ final class ReusedGenerator extends ObjectWriteContext.Base {
   /** Null between values. */
   private SerializationContextExt context;
 
-  private ReusedGenerator(SerializationContextExt first) {
-    context = first;
+  private WeakReference<SerializationContextExt> latestContext = new WeakReference<>(null);
+
+  private ReusedGenerator() {
+    SerializationContextExt first = takeContext();
     generator = first.tokenStreamFactory().createGenerator(this, output);
     features = generator.streamWriteFeatures();
   }
 
   static ByteString write(ObjectWriter.Prefetch type, Object value, String what, int limitBytes) {
-    SerializationContextExt context = JsonMapping.VALUES._serializationContext();
+
     ReusedGenerator own = OF_THREAD.get();
     // A getter may emit an event while its value is written.
     if (own == null || own.context != null) {
-      own = new ReusedGenerator(context);
+      own = new ReusedGenerator();
       OF_THREAD.set(own);
     }
-    own.context = context;
+    SerializationContextExt context = own.takeContext();
     own.output.limit(what, limitBytes);
     boolean isKept = false;
     try {
@@ -57,6 +61,15 @@ final class ReusedGenerator extends ObjectWriteContext.Base {
     }
   }
 
+  private SerializationContextExt takeContext() {
+    context = latestContext.get();
+    if (!(context instanceof ReusableContext used && used.isAsNew())) {
+      context = JsonMapping.VALUES._serializationContext();
+      latestContext = new WeakReference<>(context);
+    }
+    return context;
+  }
+
   /** Returns false if a user's serializer has left the generator other than it found it. */
   private boolean finish() {
     if (generator.isClosed()
@@ -68,6 +81,7 @@ final class ReusedGenerator extends ObjectWriteContext.Base {
       return false;
     }
     generator.assignCurrentValue(null);
+    output.expectLastPiece();
     generator.flush();
     return true;
   }

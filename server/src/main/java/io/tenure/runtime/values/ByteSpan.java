@@ -6,6 +6,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * The part of an array in which a {@link ByteString} keeps its bytes, so that a decoder can read
@@ -15,6 +16,7 @@ public final class ByteSpan extends ByteOutput {
   private final int length;
   private byte[] array;
   private int start;
+  private boolean isCopy;
 
   /** Copies the bytes only if they do not lie in a single array. */
   public ByteSpan(ByteString bytes) {
@@ -26,7 +28,27 @@ public final class ByteSpan extends ByteOutput {
     }
     if (array == null) {
       array = bytes.toByteArray();
+      isCopy = true;
     }
+  }
+
+  /** An array of just these bytes, which is a copy only if it has to be. Nobody may write to it. */
+  public static byte[] arrayOf(ByteString bytes) {
+    var span = new ByteSpan(bytes);
+    return span.length == span.array.length
+        ? span.array
+        : Arrays.copyOfRange(span.array, span.start, span.end());
+  }
+
+  /** The same bytes in one array that has little else. They are copied only if they have to be. */
+  public static ByteString withoutWaste(ByteString bytes) {
+    var span = new ByteSpan(bytes);
+    if (span.isCopy) {
+      return UnsafeByteOperations.unsafeWrap(span.array);
+    }
+    return span.array.length - span.length > span.length / 64
+        ? ByteString.copyFrom(span.array, span.start, span.length)
+        : bytes;
   }
 
   public byte[] array() {

@@ -73,30 +73,36 @@ public final class RowWriter {
 
   private static boolean isAscii(byte[] text, int start, int end) {
     long all = 0;
-    int at = start;
-    for (; at <= end - Long.BYTES; at += Long.BYTES) {
+    for (int at = start; at <= end - Long.BYTES; at += Long.BYTES) {
       all |= (long) WORDS.get(text, at);
     }
-    for (; at < end; at++) {
-      all |= text[at];
+    return ((all | tailOf(text, start, end)) & BEYOND_ASCII) == 0;
+  }
+
+  /** The last eight bytes. A shorter text is filled up with spaces. */
+  private static long tailOf(byte[] text, int start, int end) {
+    if (end - start >= Long.BYTES) {
+      return (long) WORDS.get(text, end - Long.BYTES);
     }
-    return (all & BEYOND_ASCII) == 0;
+    long tail = ' ' * ONES;
+    for (int at = start; at < end; at++) {
+      tail = tail << Byte.SIZE | Byte.toUnsignedLong(text[at]);
+    }
+    return tail;
   }
 
   /** Says which kinds of byte the text has, as bits of the two masks. */
   private static long scan(byte[] text, int start, int end) {
     long all = 0;
     long special = 0;
-    int at = start;
-    for (; at <= end - Long.BYTES; at += Long.BYTES) {
+    for (int at = start; at <= end - Long.BYTES; at += Long.BYTES) {
       long word = (long) WORDS.get(text, at);
       all |= word;
       special |= findSpecial(word);
     }
-    for (; at < end; at++) {
-      all |= text[at];
-      special |= findSpecial(Byte.toUnsignedLong(text[at]) * ONES);
-    }
+    long tail = tailOf(text, start, end);
+    all |= tail;
+    special |= findSpecial(tail);
     return (all & BEYOND_ASCII) | ((special >>> 1) & TO_ESCAPE);
   }
 

@@ -86,7 +86,7 @@ class StagedWritesTest {
     Commit.Builder commit = live.begin(Commit.newBuilder());
     turn.addTo(commit);
     Commit built = commit.build();
-    live.committed(built, batch, turn.staged());
+    live.committed(built, batch, turn);
     return built;
   }
 
