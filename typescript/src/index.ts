@@ -22,5 +22,5 @@ export type {
   Undelivered,
 } from "./hooks.js";
 export type { ObjectRef } from "./refs.js";
-export type { Sql, SqlValue } from "./sql.js";
+export type { Sql, SqlRows, SqlValue } from "./sql.js";
 export type { EventOf, Integer, Json } from "./types.js";

@@ -10,6 +10,15 @@ type Bound = SqlValue | boolean;
 
 type AnyRow = Record<string, SqlValue>;
 
+/** What a statement gave, by position. */
+export interface SqlRows<Row = SqlValue[]> {
+  /** Their names need not differ. */
+  columns: string[];
+  rows: Row[];
+  /** How many rows the statement inserted, updated or deleted. */
+  changedRows: number;
+}
+
 /** An object's own SQLite database. The turn is the transaction. */
 export interface Sql {
   /**
@@ -23,6 +32,18 @@ export interface Sql {
   query<Row = AnyRow>(statement: string, ...values: Bound[]): Row[];
   /** The same, for the first row. */
   queryFirst<Row = AnyRow>(statement: string, ...values: Bound[]): Row | undefined;
+  /** Runs any one statement, and gives its rows as arrays. This is what a query builder needs. */
+  queryArrays<Row extends SqlValue[] = SqlValue[]>(
+    statement: string,
+    ...values: Bound[]
+  ): SqlRows<Row>;
+  /**
+   * Runs the work, and undoes its statements if it throws. The turn may catch that and go on.
+   * Savepoints can be nested. Only SQL is undone, and not cells, events, messages or calls.
+   *
+   * The work may not be `async`. Around such work, run `SAVEPOINT` and `RELEASE` as statements.
+   */
+  savepoint<T>(work: () => T): T;
   /**
    * Declares a script that each object's database gets once, before its next use. Call this in the
    * constructor, with versions that count up from 1, and never change a script that has run.
@@ -56,6 +77,34 @@ export class ObjectSql implements Sql {
     return this.#rows(this.#run(statement, values, 1))[0] as Row | undefined;
   }
 
+  queryArrays<Row>(statement: string, ...values: Bound[]): SqlRows<Row> {
+    const answer = this.#run(statement, values, Number.MAX_SAFE_INTEGER);
+    const columns = columnsIn(answer);
+    const rows: SqlValue[][] = [];
+    for (let at = 2 + columns.length; at < answer.length;) {
+      rows.push(columns.map(() => valueIn(answer[at++]!)));
+    }
+    return { columns, rows: rows as Row[], changedRows: Number(answer[0]) };
+  }
+
+  /** Its steps need no answer, so they travel with the next statement or with the turn's end. */
+  savepoint<T>(work: () => T): T {
+    turnOf(this.#owner).tell("savepoint", "SET");
+    let result: T;
+    try {
+      result = work();
+    } catch (error) {
+      turnOf(this.#owner).tell("savepoint", "UNDO");
+      throw error;
+    } finally {
+      turnOf(this.#owner).tell("savepoint", "RELEASE");
+    }
+    if (result instanceof Promise) {
+      throw refusal("a savepoint's work may not be async; run SAVEPOINT and RELEASE as statements");
+    }
+    return result;
+  }
+
   migrate(version: number, script: string): Sql {
     turnOf(this.#owner).tell("migrate", false, version, script);
     return this;
@@ -75,13 +124,12 @@ export class ObjectSql implements Sql {
     return turnOf(this.#owner).ask("sql", statement, values.map(fieldOf), mostRows);
   }
 
-  /** The answer has the changed rows, the number of columns, their names, and then all values. */
   #rows(answer: string[]): AnyRow[] {
-    const columns = answer.slice(2, 2 + Number(answer[1]));
+    const columns = columnsIn(answer);
     const twice = columns.find((column, index) => columns.indexOf(column) !== index);
     if (twice !== undefined) {
       // The statement may have written, and code that catches this would take it for undone.
-      throw refusal(`two columns are named '${twice}'; use AS`);
+      throw refusal(`two columns are named '${twice}'; use AS, or queryArrays`);
     }
     const emptyRow: AnyRow = Object.fromEntries(columns.map((column) => [column, null]));
     const rows: AnyRow[] = [];
@@ -94,6 +142,11 @@ export class ObjectSql implements Sql {
     }
     return rows;
   }
+}
+
+/** An answer has the changed rows, the number of columns, their names, and then all values. */
+function columnsIn(answer: string[]): string[] {
+  return answer.slice(2, 2 + Number(answer[1]));
 }
 
 function fieldOf(value: Bound, index: number): string {

@@ -293,6 +293,26 @@ describe("SQL", () => {
     await expect(notes.call("query", { statement })).rejects.toThrow(why);
   });
 
+  test("arrays have columns of one name", async () => {
+    const statement = "SELECT 1 AS a, 2 AS a UNION ALL SELECT 3, 4";
+
+    expect(await notes.call("arrays", { statement })).toEqual({
+      columns: ["a", "a"],
+      rows: [
+        [1, 2],
+        [3, 4],
+      ],
+    });
+  });
+
+  test("a savepoint undoes its own work, and may not be async", async () => {
+    await notes.call("addNested", { texts: ["a", "b", "c"], failsAt: "b" });
+    await expect(notes.call("addLate")).rejects.toThrow("may not be async");
+
+    const statement = "SELECT text FROM notes";
+    expect(await notes.call("query", { statement })).toEqual([{ text: "a" }]);
+  });
+
   test("values are neither rounded nor cut", async () => {
     expect(await notes.call("roundTrip")).toEqual([
       "object null",

@@ -28,6 +28,36 @@ export class Notes extends DurableObject {
     return this.sql.query<unknown>(statement);
   }
 
+  @readOnly
+  arrays({ statement }: { statement: string }) {
+    const { columns, rows } = this.sql.queryArrays<number[]>(statement);
+    return { columns, rows };
+  }
+
+  /** Adds each text in a savepoint within the last one's, and undoes all from `failsAt` on. */
+  addNested({ texts, failsAt }: { texts: string[]; failsAt: string }): void {
+    const [text, ...rest] = texts;
+    try {
+      this.sql.savepoint(() => {
+        if (text !== undefined) {
+          this.add({ text });
+          this.addNested({ texts: rest, failsAt });
+        }
+        if (text === failsAt) {
+          throw new RangeError();
+        }
+      });
+    } catch (error) {
+      if (!(error instanceof RangeError)) {
+        throw error;
+      }
+    }
+  }
+
+  async addLate() {
+    await this.sql.savepoint(async () => this.add({ text: "late" }));
+  }
+
   roundTrip() {
     const values = [null, true, 7, 0.5, 2n ** 62n, "hé", new Uint8Array([1, 255]), Infinity];
     return values.map((value) => {

@@ -2,6 +2,7 @@ package io.tenure.api;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * An object's own SQLite database, with joins, indexes, JSON and full-text search.
@@ -28,6 +29,16 @@ import java.util.Optional;
  */
 public interface Sql {
   /**
+   * What a statement gave, as SQLite has it.
+   *
+   * @param columns their names, which need not differ
+   * @param rows each has a value for each column: null, or a {@code Long}, {@code Double}, {@code
+   *     String} or {@code byte[]}
+   * @param changedRows how many rows the statement inserted, updated or deleted
+   */
+  record Rows(List<String> columns, List<Object[]> rows, int changedRows) {}
+
+  /**
    * Runs a statement, with a value for each {@code ?}. Without values, the text may have several.
    *
    * @return how many rows the last statement inserted, updated or deleted
@@ -46,6 +57,29 @@ public interface Sql {
 
   /** The same, for the first row. It is empty if there is none, or if that is a lone NULL. */
   <R> Optional<R> queryFirst(Class<R> rowType, String statement, Object... values);
+
+  /**
+   * Runs any one statement, and gives its rows by position. This is what a query builder needs.
+   *
+   * @throws SqlException if the statement fails
+   */
+  Rows queryArrays(String statement, Object... values);
+
+  /**
+   * Runs the work, and undoes its statements if it throws. The turn may catch that and go on.
+   * Savepoints can be nested. Only SQL is undone, and not cells, events, messages or calls.
+   */
+  <T> T savepoint(Supplier<T> work);
+
+  /** The same, for work without a result. */
+  default void savepoint(Runnable work) {
+    var _ =
+        savepoint(
+            () -> {
+              work.run();
+              return null;
+            });
+  }
 
   /**
    * Declares a script that each object's database gets once, before its next use. Call this while

@@ -50,7 +50,7 @@ class SqlLimitsTest {
             "COMMIT",
             "END",
             "ROLLBACK",
-            "SAVEPOINT s",
+            "RELEASE statement",
             "PRAGMA journal_mode = WAL",
             "PRAGMA foreign_keys = OFF",
             "PRAGMA writable_schema = ON",

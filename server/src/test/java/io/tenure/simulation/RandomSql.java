@@ -38,6 +38,18 @@ record RandomSql(RandomGenerator random) {
     return Stream.generate(this::statement).limit(random.nextInt(5)).toList();
   }
 
+  /** Some of the savepoints are never released, and some are used without having been set. */
+  List<String> amongSavepoints() {
+    return Stream.generate(() -> random.nextBoolean() ? statement() : savepoint())
+        .limit(random.nextInt(12))
+        .toList();
+  }
+
+  private String savepoint() {
+    List<String> verbs = List.of("SAVEPOINT", "SAVEPOINT", "ROLLBACK TO", "ROLLBACK TO", "RELEASE");
+    return verbs.get(random.nextInt(verbs.size())) + (random.nextBoolean() ? " a" : " statement");
+  }
+
   private String statement() {
     int id = random.nextInt(400);
     int code = random.nextInt(20_000);

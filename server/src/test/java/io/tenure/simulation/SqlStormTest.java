@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Random statements give the same results in objects as in plain SQLite, although the objects miss
@@ -69,6 +70,7 @@ class SqlStormTest {
   private Workbench bench;
   private World world;
   private int moves;
+  private boolean usesSavepoints;
 
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("sql.seeds", 4));
@@ -97,6 +99,13 @@ class SqlStormTest {
     assertThat(bench.cluster.meters.counter("tenure.host.loads").count()).isGreaterThan(100);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void randomSavepointsAmongThem_undoWhatTheyUndoInPlainSqlite(long seed) {
+    usesSavepoints = true;
+    randomStatements_giveWhatPlainSqliteGives(seed);
+  }
+
   @AfterEach
   void close() {
     plain.values().forEach(PlainSqlite::close);
@@ -107,10 +116,10 @@ class SqlStormTest {
     String callee = world.pick(NAMES);
     boolean calls = mayCall && !callee.equals(name) && world.chance(0.4);
     return new Plan(
-        sql.statements(),
+        usesSavepoints ? sql.amongSavepoints() : sql.statements(),
         calls ? callee : null,
         calls ? draw(callee, false) : null,
-        sql.statements(),
+        usesSavepoints ? sql.amongSavepoints() : sql.statements(),
         world.chance(0.2));
   }
 

@@ -16,6 +16,10 @@ final class ScriptSql {
         in.flag() ? sql.migrateBreaking(in.count(), in.text()) : sql.migrate(in.count(), in.text());
   }
 
+  static void savepoint(ObjectSql sql, Frame in) {
+    sql.take(ObjectSql.SavepointStep.valueOf(in.text()));
+  }
+
   /** {@code beforeCopying} hears about how many bytes the rows have. */
   static void run(ObjectSql sql, Frame in, Frame.Builder answer, LongConsumer beforeCopying) {
     String statement = in.text();

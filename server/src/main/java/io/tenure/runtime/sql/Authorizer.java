@@ -21,6 +21,7 @@ final class Authorizer {
           "jsonb_tree");
 
   private static final int DENY = 1;
+  private static final int IGNORE = 2;
   private static final int INSERT = 18;
   private static final int PRAGMA = 19;
   private static final int TRANSACTION = 22;
@@ -47,6 +48,10 @@ final class Authorizer {
   private static final Set<String> READABLE_PRAGMAS =
       Set.of("data_version", "page_size", "page_count", "freelist_count", "foreign_keys");
 
+  /** Generated migrations set these. Foreign keys are checked at a migration's end in any case. */
+  private static final Set<String> PRAGMAS_THAT_MIGRATIONS_IGNORE =
+      Set.of("foreign_keys", "defer_foreign_keys");
+
   private static final Set<String> REFUSED_FUNCTIONS = Set.of("load_extension", "fts3_tokenizer");
 
   static final long CALLBACK =
@@ -59,7 +64,14 @@ final class Authorizer {
                   || (action == TRANSACTION && connection.allowsSqlitesOwnTransaction())) {
                 return Sqlite.OK;
               }
-              String refusal = refusalOf((int) action, first, second, database);
+              boolean isInMigration = connection.isForMigration();
+              if (isInMigration
+                  && action == PRAGMA
+                  && second != 0
+                  && PRAGMAS_THAT_MIGRATIONS_IGNORE.contains(nameAt(first))) {
+                return IGNORE;
+              }
+              String refusal = refusalOf((int) action, first, second, database, isInMigration);
               if (refusal == null) {
                 return Sqlite.OK;
               }
@@ -73,15 +85,19 @@ final class Authorizer {
   private Authorizer() {}
 
   /** Null if the action is allowed. The other arguments point to texts, or are 0. */
-  private static String refusalOf(int action, long first, long second, long database) {
+  private static String refusalOf(
+      int action, long first, long second, long database, boolean isInMigration) {
     if ((action == INSERT || action == PRAGMA)
         && database != 0
         && nameAt(database).equals("temp")) {
       return "an object has no temporary schema";
     }
     return switch (action) {
-      case TRANSACTION, SAVEPOINT ->
-          "the turn is the transaction, so return to commit it, or throw to roll it back";
+      case TRANSACTION ->
+          "the turn is the transaction, so return to commit it, throw to roll it back, or use a"
+              + " savepoint to undo a part";
+      // A migration keeps no journal from which a part could be undone.
+      case SAVEPOINT -> isInMigration ? "a migration has no savepoints" : null;
       case ATTACH, DETACH -> "an object has one database";
       case FUNCTION ->
           REFUSED_FUNCTIONS.contains(nameAt(second)) ? "objects do not have this function" : null;

@@ -52,6 +52,11 @@ final class Connection {
   private boolean hasVirtualTables;
   private boolean mayHaveChangedTables;
   private boolean isInTransaction;
+
+  /** A transaction that only has savepoints and reads is not writing. */
+  private boolean isWriting;
+
+  private boolean hasUndoneWrites;
   private boolean isTrusted;
   private boolean isRunningStatement;
   private String explanation;
@@ -80,13 +85,14 @@ final class Connection {
     if (handle == 0
         || isInTransaction
         || hash.isEmpty()
-        || (hasVirtualTables && database.stamp() == Database.NO_STAMP)
+        || (hasVirtualTables && (hasUndoneWrites || database.stamp() == Database.NO_STAMP))
         || (int) Sqlite.TXN_STATE.call(handle, 0) != 0
         || memory.bytes() > Allocator.MOST_BYTES / 8
         || memory.blocks() > Allocator.MOST_BLOCKS / 4) {
       return null;
     }
     file.detach();
+    hasUndoneWrites = false;
     database = null;
     clock = null;
     return hash;
@@ -127,6 +133,10 @@ final class Connection {
         statement -> {
           if (!statement.isReadOnly) {
             beginWriting(mayWrite);
+          } else if (statement.usesSavepoint) {
+            // Outside a transaction, releasing the first savepoint would commit.
+            beginTransaction();
+            hasUndoneWrites |= isWriting && statement.rollsBack;
           }
           // Nobody catches a migration's failure, and all of its pages are dropped.
           return statement.isReadOnly || isForMigration
@@ -220,15 +230,29 @@ final class Connection {
   private void beginWriting(boolean mayWrite) {
     if (!mayWrite) {
       throw new Violation("a constructor or a read-only call may not change the database");
-    } else if (!isInTransaction) {
+    }
+    beginTransaction();
+    isWriting = true;
+    file.setWritable(true);
+  }
+
+  private void beginTransaction() {
+    if (!isInTransaction) {
       runOwn("BEGIN");
       isInTransaction = true;
-      file.setWritable(true);
     }
   }
 
   boolean isInTransaction() {
     return isInTransaction;
+  }
+
+  boolean isWriting() {
+    return isWriting;
+  }
+
+  boolean isForMigration() {
+    return isForMigration;
   }
 
   /** Has SQLite write its pages to the database. */
@@ -267,7 +291,7 @@ final class Connection {
    * connection will be closed. A virtual table keeps things outside its pages.
    */
   void rollBackIfSimple() {
-    if (isInTransaction && fingerprint != null && !hasVirtualTables) {
+    if (isInTransaction && (!isWriting || (fingerprint != null && !hasVirtualTables))) {
       try (Visit visit = Visit.begin(this)) {
         endTransaction("ROLLBACK");
         visit.throwIfFailed();
@@ -278,6 +302,7 @@ final class Connection {
   private void endTransaction(String how) {
     runOwn(how);
     isInTransaction = false;
+    isWriting = false;
     file.setWritable(false);
   }
 

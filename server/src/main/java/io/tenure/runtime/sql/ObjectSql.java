@@ -9,9 +9,23 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** The {@link Sql} of one object. Between turns it holds nothing but the migrations. */
 public final class ObjectSql implements Sql {
+  /** The statements around the work of {@link #savepoint}. Each finds the innermost of the name. */
+  public enum SavepointStep {
+    SET("SAVEPOINT tenure_savepoint"),
+    UNDO("ROLLBACK TO tenure_savepoint"),
+    RELEASE("RELEASE tenure_savepoint");
+
+    private final String statement;
+
+    SavepointStep(String statement) {
+      this.statement = statement;
+    }
+  }
+
   private final UserObject object;
   private final TypeSql type;
   private final InstantSource clock;
@@ -70,6 +84,47 @@ public final class ObjectSql implements Sql {
   public <R> Optional<R> queryFirst(Class<R> rowType, String statement, Object... values) {
     List<R> rows = read(rowType, statement, values, 1);
     return rows.isEmpty() ? Optional.empty() : Optional.ofNullable(rows.getFirst());
+  }
+
+  @Override
+  public Rows queryArrays(String statement, Object... values) {
+    SqlResult result = run(statement, values, Integer.MAX_VALUE);
+    return new Rows(result.columns(), result.rows(), Math.toIntExact(result.changedRows()));
+  }
+
+  @Override
+  public <T> T savepoint(Supplier<T> work) {
+    Objects.requireNonNull(work, "work");
+    GuardedState state = object.state();
+    take(SavepointStep.SET);
+    boolean hasReturned = false;
+    try {
+      T result = work.get();
+      hasReturned = true;
+      return result;
+    } finally {
+      if (state.fault() == null) {
+        if (!hasReturned) {
+          take(SavepointStep.UNDO);
+        }
+        take(SavepointStep.RELEASE);
+      }
+    }
+  }
+
+  /** A failure fails the turn, because code that caught it would take the work for undone. */
+  public void take(SavepointStep step) {
+    try {
+      var _ = run(step.statement, Connection.NO_VALUES, 0);
+    } catch (SqlException e) {
+      String hint =
+          step == SavepointStep.SET
+              ? ""
+              : ". Its work may not delete the object, or end an outer savepoint";
+      throw object
+          .state()
+          .remember(new Violation("a savepoint has failed: " + e.reason() + hint, e));
+    }
   }
 
   @SuppressWarnings("unchecked") // A RowType makes instances of its class, or of its wrapper.

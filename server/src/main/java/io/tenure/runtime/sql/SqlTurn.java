@@ -112,14 +112,14 @@ public final class SqlTurn implements AutoCloseable {
 
   /** Whether any statement that can write has been run. */
   public boolean hasWritten() {
-    return connection != null && connection.isInTransaction();
+    return connection != null && connection.isWriting();
   }
 
   /** Writes the changes to the turn's state. No statement may follow. */
   public void save() {
     begin();
     if (connection != null) {
-      if (connection.isInTransaction()) {
+      if (connection.isWriting()) {
         connection.commit();
       }
       database.save();

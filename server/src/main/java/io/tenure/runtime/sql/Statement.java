@@ -29,6 +29,11 @@ final class Statement {
   final boolean altersTable;
   final boolean changesSchema;
 
+  /** Whether it sets a savepoint, releases one, or rolls back to one. */
+  final boolean usesSavepoint;
+
+  final boolean rollsBack;
+
   private final Connection connection;
   private final long handle;
   private final String text;
@@ -47,7 +52,7 @@ final class Statement {
     this.text = text;
     this.isReadOnly = (int) Sqlite.STMT_READONLY.call(handle) != 0;
     String verb =
-        isReadOnly
+        isReadOnly && hasColumns()
             ? ""
             : Tokens.of(text)
                 .filter(token -> !Tokens.isComment(token) && !token.equals(";"))
@@ -55,7 +60,11 @@ final class Statement {
                 .orElse("");
     this.altersTable = verb.equalsIgnoreCase("ALTER");
     this.changesSchema =
-        altersTable || verb.equalsIgnoreCase("CREATE") || verb.equalsIgnoreCase("DROP");
+        !isReadOnly
+            && (altersTable || verb.equalsIgnoreCase("CREATE") || verb.equalsIgnoreCase("DROP"));
+    this.rollsBack = verb.equalsIgnoreCase("ROLLBACK");
+    this.usesSavepoint =
+        rollsBack || verb.equalsIgnoreCase("SAVEPOINT") || verb.equalsIgnoreCase("RELEASE");
     this.parameters = (int) Sqlite.BIND_PARAMETER_COUNT.call(handle);
   }
 
@@ -85,7 +94,11 @@ final class Statement {
    * cannot be kept.
    */
   boolean doesNothing() {
-    return isReadOnly && (int) Sqlite.COLUMN_COUNT.call(handle) == 0;
+    return isReadOnly && !usesSavepoint && !hasColumns();
+  }
+
+  private boolean hasColumns() {
+    return (int) Sqlite.COLUMN_COUNT.call(handle) != 0;
   }
 
   void close() {

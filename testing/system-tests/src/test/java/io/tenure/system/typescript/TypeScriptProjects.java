@@ -1,11 +1,22 @@
 package io.tenure.system.typescript;
 
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.system.Clusters;
 import io.tenure.system.NodeJs;
+import io.tenure.testkit.Call;
+import io.tenure.testkit.Cluster;
+import io.tenure.testkit.Name;
 import io.tenure.testkit.Program;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 
 /** Builds the repository's own TypeScript projects. */
 final class TypeScriptProjects {
@@ -23,5 +34,26 @@ final class TypeScriptProjects {
       assertThat(build.awaitExit()).as(build::output).isZero();
     }
     return project + "/dist/objects.zip";
+  }
+
+  /** Deploys another version of the bundle, which differs by a comment. */
+  static void deployChanged(Cluster cluster, String bundle) {
+    Path copy = cluster.folder().resolve(UUID.randomUUID() + ".zip");
+    try (FileSystem zip =
+        FileSystems.newFileSystem(Files.copy(Program.repository().resolve(bundle), copy))) {
+      Files.writeString(zip.getPath("META-INF/tenure/objects.js"), "\n// " + copy, APPEND);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    List<String> command = List.of("deploy", copy.toString(), "--url=" + cluster.edge("a").url());
+    try (Program deploy = Program.tenure(cluster.folder().resolve("deploys.log"), command)) {
+      assertThat(deploy.awaitExit()).as(deploy::output).isZero();
+    }
+  }
+
+  static void move(Cluster cluster, Name object, String region) {
+    Call move =
+        Call.of("POST", object.adminPath() + "/move").withBody("{\"home\": \"" + region + "\"}");
+    assertThat(cluster.edge("a").insist(move).status()).isEqualTo(200);
   }
 }
