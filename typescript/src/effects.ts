@@ -12,6 +12,16 @@ export interface EffectContext {
   config(name: string, fallback?: string): string;
   /** Tells the object's subscribers of progress. It resolves late if many events are unsaved. */
   emit(data: unknown): Promise<void>;
+  /**
+   * Does the work, and resolves with its result once that is durable. In any later run of this
+   * effect, as after a failover or a deploy, it resolves with the saved result instead.
+   *
+   * Work that throws or is cut short is done again. So give a service `key + name` as its
+   * idempotency key. Each saved step gives the effect its time and its attempts afresh.
+   *
+   * @param name may be used for one step only, and must be the same in every run
+   */
+  step<T>(name: string, work: () => T | Promise<T>): Promise<T>;
 }
 
 /** Work in the outside world, such as a payment. */

@@ -7,6 +7,7 @@ import { Socket } from "node:net";
 import type { EffectContext } from "../effects.js";
 import { Violation } from "../errors.js";
 import { toSentOrBytes } from "../values/encode.js";
+import { EffectSteps } from "./effect-steps.js";
 import { decodeForEffect, encodeForEffect } from "./effect-values.js";
 import { endingFor, traceOf } from "./failures.js";
 import { type Field, FROM_HOST, fromHost, quit, toHost } from "./frames.js";
@@ -31,6 +32,7 @@ class EffectRun {
   readonly #stop = new AbortController();
   readonly #unsaved: { chars: number; resolve: () => void }[] = [];
   #unsavedChars = 0;
+  #steps: EffectSteps | undefined;
 
   constructor(readonly id: string) {}
 
@@ -45,6 +47,7 @@ class EffectRun {
       signal: this.#stop.signal,
       config: (wanted, fallback) => settingIn(settings, wanted, fallback),
       emit: (data) => this.#emit(toSentOrBytes(data, "the event")),
+      step: (step, work) => this.steps().run(step, work),
     };
     let given: unknown;
     try {
@@ -64,6 +67,11 @@ class EffectRun {
   /** The host answers this with an abort, which ends whatever the effect has left running. */
   end(ending: Field[]): void {
     report(this.id, ...ending);
+  }
+
+  steps(): EffectSteps {
+    this.#steps ??= new EffectSteps((...fields) => report(this.id, ...fields), this.#stop.signal);
+    return this.#steps;
   }
 
   eventSaved(): void {
@@ -138,6 +146,8 @@ function obey([order, id = "", ...fields]: string[]): void {
     }
   } else if (order === "emitted") {
     runs.get(id)?.eventSaved();
+  } else if (order === "step") {
+    runs.get(id)?.steps().answered(fields[0]!, fields[1]);
   } else if (order === "abort") {
     runs.get(id)?.abort();
   } else {

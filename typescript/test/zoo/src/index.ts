@@ -1,3 +1,4 @@
+export { Agent } from "./agent.js";
 export { Cabinet } from "./cabinet.js";
 export { Errand, fetchText } from "./errand.js";
 export { Form } from "./form.js";

@@ -1,5 +1,7 @@
 package io.tenure.api;
 
+import java.util.concurrent.Callable;
+
 /**
  * Work in the outside world, such as a payment. Write it as a record, whose members are its input,
  * and pass it to {@link DurableObject#startEffect}.
@@ -8,6 +10,8 @@ package io.tenure.api;
  * for up to 30 minutes. It cannot touch the object's state. <b>It may run more than once</b>: again
  * after a failover, and up to five times if it throws. So give {@link Context#key} to the service
  * that it calls. Exactly one outcome reaches {@link DurableObject#onEffect}.
+ *
+ * <p>A long effect can save its progress in {@linkplain Context#step steps}.
  */
 public interface Effect {
   /**
@@ -41,5 +45,38 @@ public interface Effect {
      * @throws InterruptedException if this run has been stopped
      */
     void emit(Object data) throws InterruptedException;
+
+    /**
+     * Does the work, and returns its result once that is durable. In any later run of this effect,
+     * as after a failover or a deploy, it returns the saved result instead.
+     *
+     * <p>Work that throws or is cut short is done again. So give a service {@code key() + name} as
+     * its idempotency key. Each saved step gives the effect its time and its attempts afresh.
+     *
+     * @param name may be used for one step only, and must be the same in every run
+     * @param type of the result, which is stored like the value of a cell
+     * @throws InterruptedException if this run has been stopped
+     */
+    <T> T step(String name, Class<T> type, Callable<T> work) throws Exception;
+
+    /** The same, for a generic type. */
+    <T> T step(String name, TypeOf<T> type, Callable<T> work) throws Exception;
+
+    /** The same, for work without a result. */
+    default void step(String name, Work work) throws Exception {
+      var _ =
+          step(
+              name,
+              Boolean.class,
+              () -> {
+                work.run();
+                return true;
+              });
+    }
+  }
+
+  /** A step that has no result. */
+  interface Work {
+    void run() throws Exception;
   }
 }

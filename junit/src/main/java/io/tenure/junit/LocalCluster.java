@@ -232,7 +232,7 @@ final class LocalCluster {
     }
   }
 
-  private void await(BooleanSupplier condition) {
+  void await(BooleanSupplier condition) {
     long sinceNanos = loop.nanoTime();
     while (!condition.getAsBoolean()) {
       if (loop.nanoTime() - sinceNanos > PATIENCE_NANOS) {

@@ -67,7 +67,7 @@ final class TestedType implements ObjectType {
     return type.check(method, arguments);
   }
 
-  /** All runs but the last are by owners that are lost before they can save anything of them. */
+  /** All runs but the last are by owners that are lost. See {@link LostProgress}. */
   @Override
   public Outcome runEffect(EffectRun run) {
     Outgoing.Effect effect = run.effect();
@@ -77,21 +77,13 @@ final class TestedType implements ObjectType {
     }
     int lost = begun.add(effect.key()) ? test.runsPerTurn() - 1 : 0;
     long epoch = run.epoch() + lostOwners.merge(run.object(), (long) lost, Long::sum);
+    var saving = new SavingProgress(run.progress(), test.cluster());
     for (; lost > 0; lost--) {
-      var _ = type.runEffect(new EffectRun(run.object(), effect, epoch - lost, _ -> {}));
+      var _ =
+          type.runEffect(
+              new EffectRun(run.object(), effect, epoch - lost, new LostProgress(saving)));
     }
-    TestLoop loop = test.cluster().loop;
-    return type.runEffect(
-        new EffectRun(
-            run.object(),
-            effect,
-            epoch,
-            event -> {
-              run.progress().emit(event);
-              // An effect waits while too many of its events are unsaved, and no other thread would
-              // save them.
-              loop.runUntilIdle();
-            }));
+    return type.runEffect(new EffectRun(run.object(), effect, epoch, saving));
   }
 
   private static Outcome outcomeOf(Function<ByteString, ?> standIn, ByteString input) {

@@ -66,6 +66,9 @@ public final class StateKeys {
   public static final ByteString HAS_SENT_TO_SOCKETS =
       ByteString.copyFrom(new byte[] {(byte) 0xfd, 1});
 
+  /** The keys of the steps that unfinished effects have saved start so. */
+  public static final ByteString EFFECT_STEPS = ByteString.copyFrom(new byte[] {(byte) 0xfd, 8});
+
   /** Its value counts the closes of sockets. Every key after it is that of a recent close. */
   public static final ByteString CLOSED_SOCKETS = ByteString.copyFrom(new byte[] {(byte) 0xfe});
 

@@ -36,6 +36,7 @@ final class Completion implements TurnPlan {
   private final Consumer<OutboxRows> otherWrites;
   private final Backoff backoff;
   private CallAnswer answer;
+  private int savedSteps;
 
   /** Null except during an attempt. */
   private Report report;
@@ -104,6 +105,7 @@ final class Completion implements TurnPlan {
     EarlierAttempts.inputOfHook(turn, callKey()).ifPresent(this::replaceAnswer);
     // This loads the head, which the removal will need.
     var _ = new OutboxRows(turn).head();
+    savedSteps = isEffect() ? stepsIn(turn).count() : 0;
     ObjectType type = outbox.type();
     if (isEffect()
         ? type.hasHook(ObjectType.EFFECT_HOOK)
@@ -170,7 +172,12 @@ final class Completion implements TurnPlan {
   private void remove(Turn turn) {
     var rows = new OutboxRows(turn);
     rows.remove(List.of(item));
+    stepsIn(turn).deleteFirst(savedSteps);
     otherWrites.accept(rows);
+  }
+
+  private StepRows stepsIn(Turn turn) {
+    return new StepRows(turn, item.getId().getNumber());
   }
 
   private OutboxItem itemWithPayload() {

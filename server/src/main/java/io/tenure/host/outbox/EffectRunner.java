@@ -8,6 +8,7 @@ import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.EffectRun;
+import io.tenure.runtime.outgoing.EffectSteps;
 import io.tenure.runtime.outgoing.Effects;
 import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.telemetry.ObjectLog;
@@ -26,8 +27,9 @@ import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 
 /**
- * Runs one object's effects, oldest first and several at a time. Nothing about a run is stored: an
- * effect stays in the outbox until its {@link Completion}, so the next owner simply runs it again.
+ * Runs one object's effects, oldest first and several at a time. Nothing about a run is stored but
+ * its {@linkplain RunSteps steps}: an effect stays in the outbox until its {@link Completion}, so
+ * the next owner simply runs it again.
  */
 final class EffectRunner {
   private static final int MOST_PER_OBJECT = 64;
@@ -125,7 +127,7 @@ final class EffectRunner {
       if (nowNanos - leaseSeenNanos > SUSPENSION_LIMIT.toNanos()) {
         run.stop();
         run.pending.queue();
-      } else if (nowNanos - run.startedNanos > TIME_LIMIT.toNanos()) {
+      } else if (nowNanos - run.progressNanos > TIME_LIMIT.toNanos()) {
         run.stop();
         String detail = "the effect ran for more than " + TIME_LIMIT.toMinutes() + " minutes";
         run.pending.report(new CallAnswer.Failed(CallAnswer.TIMEOUT, detail), 0);
@@ -265,8 +267,15 @@ final class EffectRunner {
   /** One attempt, on a thread of its own. */
   private final class Run implements EffectRun.Progress {
     final Pending pending;
-    final long startedNanos = outbox.context.nanoTime();
+
+    /** When it started, or last saved a step. */
+    long progressNanos = outbox.context.nanoTime();
+
     private volatile boolean isOver;
+
+    /** Null until the effect has its first step. */
+    private volatile RunSteps steps;
+
     private Runnable interrupt = () -> {};
 
     Run(Pending pending) {
@@ -315,9 +324,16 @@ final class EffectRunner {
               });
     }
 
-    void stop() {
+    private void markOver() {
       isOver = true;
       running.remove(this);
+      if (steps != null) {
+        steps.stop();
+      }
+    }
+
+    void stop() {
+      markOver();
       outbox.payloads.idle(pending.item);
       interrupt.run();
     }
@@ -342,6 +358,24 @@ final class EffectRunner {
       outbox.context.loop().execute(() -> emitted(json));
     }
 
+    @Override
+    public synchronized EffectSteps steps() {
+      if (steps == null) {
+        steps = new RunSteps(outbox, pending.item.getId().getNumber(), this::stepSaved);
+        if (isOver) {
+          outbox.context.loop().execute(steps::stop);
+        }
+      }
+      return steps;
+    }
+
+    /** The limits on time and on attempts hold between two steps. */
+    private void stepSaved() {
+      progressNanos = outbox.context.nanoTime();
+      pending.attempts = 0;
+      pending.backoff.reset();
+    }
+
     private void emitted(ByteString json) {
       if (isOver) {
         eventBudget.release(costOf(json));
@@ -364,8 +398,7 @@ final class EffectRunner {
     private void threadEnded(Runnable unlessStopped) {
       outbox.messaging.runningEffects--;
       if (!isOver) {
-        isOver = true;
-        running.remove(this);
+        markOver();
         unlessStopped.run();
         startWaiting();
       }

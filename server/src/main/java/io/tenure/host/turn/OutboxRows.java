@@ -27,6 +27,7 @@ import java.util.List;
  * f5, f6       see EarlierAttempts
  * f7 to f9     see TransactionRows
  * fa           see DeadLetterRows
+ * fd 08        see StepRows
  * </pre>
  *
  * <p>All of them outlive the object's deletion. Any read may throw {@link TurnState.NotLoaded}.
@@ -113,7 +114,9 @@ public record OutboxRows(TurnState state) {
       head.setItems(head.getItems() - 1).setBytes(head.getBytes() - bytesOf(item));
     }
     putHead(
-        head.getItems() > 0 ? head : head.clearWakeMillis().setEmptyAtNumber(head.getLastNumber()));
+        head.getItems() > 0
+            ? head
+            : head.clearWakeMillis().clearHasSteps().setEmptyAtNumber(head.getLastNumber()));
   }
 
   public void putHead(OutboxHead.Builder head) {

@@ -11,6 +11,7 @@ import io.tenure.runtime.values.UnfitValue;
 import io.tenure.runtime.values.ValueCodec;
 import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,7 @@ public final class EffectInputs {
   private static final ByteString STORED_PREFIX = ByteString.copyFromUtf8("[\"" + MARKER + "\",");
 
   private final DeclaredTypes types;
-  private final Map<Class<?>, ValueCodec> codecs = new ConcurrentHashMap<>();
+  private final Map<Type, ValueCodec> codecs = new ConcurrentHashMap<>();
 
   /** Null until it is needed. */
   private volatile UnnamedSubclasses subclasses;
@@ -127,7 +128,7 @@ public final class EffectInputs {
     return codecOf(effect.getClass()).encode(effect, ValueCodec.FIRST_VERSION);
   }
 
-  private ValueCodec codecOf(Class<?> type) {
+  ValueCodec codecOf(Type type) {
     return codecs.computeIfAbsent(type, _ -> new ValueCodec(types, type));
   }
 }

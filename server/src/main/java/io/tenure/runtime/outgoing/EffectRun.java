@@ -7,9 +7,13 @@ public record EffectRun(String object, Outgoing.Effect effect, long epoch, Progr
   /** How often an owner runs an effect that throws, before it reports the failure. */
   public static final int MAX_ATTEMPTS = 5;
 
-  /** Takes an effect's events, on the effect's thread. */
+  /** Takes an effect's events and steps, on the effect's thread. */
   public interface Progress {
     void emit(ByteString json) throws InterruptedException;
+
+    default EffectSteps steps() {
+      throw new UnsupportedOperationException("this run has no object that could keep its steps");
+    }
 
     /** Whether the host has stopped this run, and will ignore its outcome. */
     default boolean isStopped() {

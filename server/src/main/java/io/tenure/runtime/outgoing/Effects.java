@@ -49,10 +49,12 @@ public final class Effects {
     Thread thread = Thread.currentThread();
     ClassLoader hostLoader = thread.getContextClassLoader();
     Effect effect = null;
+    var context = new EffectContext(run, environment, inputs::codecOf);
     try {
       thread.setContextClassLoader(loader);
       effect = restore(run.effect().className(), run.effect().json());
-      Object value = effect.run(new RunContext(run, environment));
+      Object value = effect.run(context);
+      context.throwIfUnreadable();
       ByteString json = JsonEncoder.EFFECT_RESULTS.encode(value);
       return new Outcome.Returned(AcceptedJson.accept(json, "an effect's result"));
     } catch (InterruptedException _) {
@@ -64,6 +66,10 @@ public final class Effects {
       if (run.progress().isStopped()) {
         // Libraries report an interruption with all kinds of exceptions, and none is a bug to log.
         return new Outcome.Failed("the effect was interrupted");
+      }
+      if (context.unreadableStep() != null) {
+        var _ = failures.outcomeOf(context.unreadableStep(), run.object());
+        return Outcome.notRun("this jar cannot read a step of the effect");
       }
       Outcome failure = failures.outcomeOf(e, run.object());
       if (effect != null && failure instanceof Outcome.Unavailable late && late.hasCalledOut()) {
@@ -118,28 +124,6 @@ public final class Effects {
       String why = e instanceof UnfitValue ? e.getMessage() : "the jar has no such effect";
       throw new Violation(
           Limits.shorten("the effect " + className + " cannot be read back from JSON: " + why), e);
-    }
-  }
-
-  private record RunContext(EffectRun run, Environment environment) implements Effect.Context {
-    @Override
-    public String key() {
-      return run.effect().key();
-    }
-
-    @Override
-    public long epoch() {
-      return run.epoch();
-    }
-
-    @Override
-    public String config(String name) {
-      return environment.valueOf(name, null);
-    }
-
-    @Override
-    public void emit(Object data) throws InterruptedException {
-      run.progress().emit(JsonEncoder.EVENTS.encode(data));
     }
   }
 }

@@ -105,6 +105,14 @@ final class EffectProcess {
       sendLater(() -> frame(kind));
     }
 
+    void send(Frame.Builder frame) {
+      sendLater(() -> frame);
+    }
+
+    void fail(String detail) {
+      deliver(id, new EffectNews.Harm(detail));
+    }
+
     EffectNews awaitNews() throws InterruptedException {
       return news.take();
     }
@@ -195,7 +203,9 @@ final class EffectProcess {
       deliver(
           id,
           new EffectNews.Harm(
-              "an effect's result or event is larger than " + (Limits.VALUE_BYTES >> 20) + " MiB"));
+              "an effect's result, step or event is larger than "
+                  + (Limits.VALUE_BYTES >> 20)
+                  + " MiB"));
     } else if (restBytes > 0) {
       awaitRoomFor(restBytes);
       deliver(id, EffectNews.Sent.readFrom(in, restBytes));

@@ -1,5 +1,6 @@
 package io.tenure.runtime.script;
 
+import com.google.protobuf.ByteString;
 import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.Environment;
 import io.tenure.runtime.Failures;
@@ -8,6 +9,7 @@ import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.binding.JsonEncoder;
 import io.tenure.runtime.outgoing.EffectRun;
+import io.tenure.runtime.outgoing.EffectSteps;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -108,6 +110,13 @@ final class EffectWorkers {
         run.progress().emit(JsonEncoder.EVENTS.encode(in.jsonOrBytes()));
         attempt.send("emitted");
       }
+      case "findStep" -> {
+        String name = EffectSteps.checkedName(in.text());
+        Frame.Builder answer = attempt.frame("step").add(name);
+        EffectSteps.await(run.progress().steps().find(name)).ifPresent(answer::add);
+        attempt.send(answer);
+      }
+      case "saveStep" -> saveStep(in.text(), in.utf8(), attempt, run);
       case "print" -> System.out.print(in.text());
       case "returned" -> {
         return new Outcome.Returned(
@@ -122,5 +131,24 @@ final class EffectWorkers {
       default -> throw ScriptRun.failureIn(kind, in, List.of());
     }
     return null;
+  }
+
+  /** It does not wait, so that steps which end together share a commit. */
+  private static void saveStep(
+      String name, ByteString result, EffectProcess.Attempt attempt, EffectRun run)
+      throws InterruptedException {
+    ScriptRun.limited(result, "the result of the step '" + name + "'", Limits.VALUE_BYTES);
+    var _ =
+        run.progress()
+            .steps()
+            .save(name, result)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure == null) {
+                    attempt.send(attempt.frame("step").add(name));
+                  } else if (failure instanceof Violation) {
+                    attempt.fail(failure.getMessage());
+                  }
+                });
   }
 }
