@@ -79,6 +79,9 @@ class EffectStepsTest {
   private String key;
   private int works;
 
+  /** Those of the latest run. Their methods do not wait. */
+  private EffectSteps stepsOfHost;
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void faultsStrikeAtAnyMoment_noStepEverGivesTwoResults_andFewAreRepeated(long seed) {
@@ -196,6 +199,25 @@ class EffectStepsTest {
   }
 
   @Test
+  void oneStepIsBeingSaved_anotherBeginsWithoutWaitingForThat() {
+    start(1);
+
+    String outcome =
+        outcomeOf(
+            context -> {
+              context.step("first", () -> {});
+              var saving = stepsOfHost.save("slow", ByteString.copyFromUtf8("1"));
+              var search = stepsOfHost.find("new");
+              while (!search.isDone()) {
+                world.runFor(1);
+              }
+              return saving.isDone();
+            });
+
+    assertThat(outcome).isEqualTo("false");
+  }
+
+  @Test
   void itsResultsPassTheLimit_itFailsAndLeavesNothing() {
     start(1);
 
@@ -281,6 +303,7 @@ class EffectStepsTest {
 
     @Override
     public EffectSteps steps() {
+      stepsOfHost = host.steps();
       return this;
     }
 

@@ -13,9 +13,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 
@@ -52,6 +54,9 @@ final class RunSteps implements EffectSteps {
   private final Semaphore budget = new Semaphore(BUDGET_BYTES, /* fair= */ true);
   private final ArrayDeque<Request> waiting = new ArrayDeque<>(1);
 
+  /** Those of the results that wait. */
+  private final Set<String> namesToSave = new HashSet<>(0);
+
   /** Null until a turn has read them. It includes the steps that are being saved. */
   private Map<String, Integer> indexByName;
 
@@ -81,15 +86,27 @@ final class RunSteps implements EffectSteps {
   }
 
   private CompletableFuture<Optional<ByteString>> submit(Request request) {
-    outbox
-        .context
-        .loop()
-        .execute(
-            () -> {
-              waiting.add(request);
-              serve();
-            });
+    outbox.context.loop().execute(() -> take(request));
     return request.answer;
+  }
+
+  /** A new step begins at once, although others are being saved. */
+  private void take(Request request) {
+    if (request.result != null) {
+      namesToSave.add(request.name);
+    } else if (!isOver && isKnownToBeNew(request.name)) {
+      request.answer.complete(Optional.empty());
+      return;
+    }
+    waiting.add(request);
+    serve();
+  }
+
+  private boolean isKnownToBeNew(String name) {
+    return indexByName != null
+        && indexByName.size() < MOST_STEPS
+        && !indexByName.containsKey(name)
+        && !namesToSave.contains(name);
   }
 
   /** The run no longer counts. Its effect may leave the outbox next, so nothing more is written. */
@@ -130,6 +147,9 @@ final class RunSteps implements EffectSteps {
         break;
       }
       Request request = waiting.remove();
+      if (request.result != null) {
+        namesToSave.remove(request.name);
+      }
       int addedBytes = request.result == null ? 0 : request.result.size();
       if (index != null) {
         // A step keeps its first result, even if it is saved again.

@@ -54,6 +54,6 @@ final class TypeScriptProjects {
   static void move(Cluster cluster, Name object, String region) {
     Call move =
         Call.of("POST", object.adminPath() + "/move").withBody("{\"home\": \"" + region + "\"}");
-    assertThat(cluster.edge("a").insist(move).status()).isEqualTo(200);
+    assertThat(cluster.edge("a").insist(move.withKey("move")).status()).isEqualTo(200);
   }
 }
