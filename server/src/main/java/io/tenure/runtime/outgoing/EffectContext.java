@@ -102,10 +102,10 @@ final class EffectContext implements Effect.Context {
     try {
       return codec.decode(result);
     } catch (UnfitValue e) {
-      String why = "the effect %s waits for a jar that can read its step '%s': %s";
-      unreadableStep =
-          new Violation(
-              Limits.shorten(why.formatted(run.effect().className(), name, e.getMessage())), e);
+      String why =
+          "the effect %s waits for a jar that can read its step '%s': %s"
+              .formatted(run.effect().className(), name, e.getMessage());
+      unreadableStep = new Violation(Limits.shorten(why), e);
       throw unreadableStep;
     }
   }
