@@ -46,7 +46,8 @@ class ArchitectureTest {
           Map.entry(
               "host",
               "wire loop cluster flow payload runtime runtime.alarms api api.spi telemetry legacy"),
-          Map.entry("edge", "wire loop cluster flow telemetry"),
+          Map.entry("gateway", "wire loop cluster flow"),
+          Map.entry("edge", "wire loop cluster flow gateway telemetry"),
           Map.entry("admin", "wire loop cluster security runtime telemetry api.spi"),
           Map.entry("code", "wire loop cluster host runtime security"),
           Map.entry("code.local", "wire code host runtime"),
@@ -64,6 +65,7 @@ class ArchitectureTest {
     "io.tenure.cluster",
     "io.tenure.code",
     "io.tenure.flow",
+    "io.tenure.gateway",
     "io.tenure.raft.core",
     "io.tenure.yjs",
     "io.tenure.store.directory",

@@ -22,11 +22,13 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -60,6 +62,7 @@ public final class Layout {
   private final NavigableMap<String, List<NodeInfo>> nodesByRegion = new TreeMap<>();
   private final NavigableSet<String> regions = new TreeSet<>();
   private final NavigableSet<String> sites = new TreeSet<>();
+  private final Set<String> siteNodes = new HashSet<>();
   private final Map<String, List<String>> regionsNearSites = new HashMap<>();
   private final Map<String, String> servingRegions = new HashMap<>();
   private final Map<String, Integer> siteNodeCounts = new HashMap<>();
@@ -103,6 +106,7 @@ public final class Layout {
     nodesByRegion.forEach(
         (place, there) ->
             (areOnlyEdges(there) && !hasOpenShardIn(place) ? sites : regions).add(place));
+    sites.forEach(site -> nodesIn(site).forEach(node -> siteNodes.add(node.getId())));
     map.getSitesList().stream().filter(site -> isSite(site.getName())).forEach(this::locate);
   }
 
@@ -174,6 +178,23 @@ public final class Layout {
    */
   public boolean isSite(String place) {
     return sites.contains(place);
+  }
+
+  public boolean isAtSite(String node) {
+    return siteNodes.contains(node);
+  }
+
+  /** Only such a node may be a gateway. */
+  public boolean isEdgeInRegion(String node) {
+    return has(node, Role.EDGE) && !isAtSite(node);
+  }
+
+  public boolean isHost(String node) {
+    return has(node, Role.HOST);
+  }
+
+  private boolean has(String node, Role role) {
+    return nodes.getOrDefault(node, NodeInfo.getDefaultInstance()).getRolesList().contains(role);
   }
 
   public boolean isRegionOrSite(String place) {

@@ -7,12 +7,10 @@ import io.tenure.wire.Echo;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.NodeInfo;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.TreeMap;
 
 /**
@@ -24,11 +22,6 @@ import java.util.TreeMap;
  * minute to show. A region that is silent keeps its place.
  */
 final class SiteSurvey {
-  private static final int SAMPLES_KEPT = 12;
-
-  /** The first sample pays for the connection. */
-  private static final int LEAST_SAMPLES = 3;
-
   /** The pause between echoes until a region has all its samples, and afterwards. */
   private static final long EAGER_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -38,7 +31,7 @@ final class SiteSurvey {
   private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
   private static final class Region {
-    final Queue<Long> sampleNanos = new ArrayDeque<>();
+    final RecentRoundTrips samples = new RecentRoundTrips();
     long dueNanos;
     int echoes;
 
@@ -49,7 +42,7 @@ final class SiteSurvey {
     String asked = "";
 
     boolean isMeasured() {
-      return sampleNanos.size() >= LEAST_SAMPLES;
+      return samples.isMeasured();
     }
   }
 
@@ -100,9 +93,9 @@ final class SiteSurvey {
 
   private void ask(Region region, String node) {
     long nowNanos = context.nanoTime();
-    boolean isSilent = region.skipped >= SAMPLES_KEPT && !region.asked.isEmpty();
+    boolean isSilent = region.skipped >= RecentRoundTrips.SAMPLES_KEPT && !region.asked.isEmpty();
     long pauseNanos =
-        region.sampleNanos.size() < SAMPLES_KEPT && !isSilent ? EAGER_NANOS : USUAL_NANOS;
+        !region.samples.hasAllSamples() && !isSilent ? EAGER_NANOS : USUAL_NANOS;
     region.asked = node;
     region.dueNanos = nowNanos + pauseNanos + context.random().nextLong(pauseNanos / 10);
     context.outbox().send(Address.member(node), Echo.newBuilder().setSentNanos(nowNanos).build());
@@ -120,10 +113,7 @@ final class SiteSurvey {
             .noneMatch(it -> it.getId().equals(from.node()))) {
       return;
     }
-    region.sampleNanos.add(roundTripNanos);
-    if (region.sampleNanos.size() > SAMPLES_KEPT) {
-      region.sampleNanos.remove();
-    }
+    region.samples.add(roundTripNanos);
     if (region.asked.equals(from.node())) {
       region.asked = "";
       if (!region.isMeasured()) {
@@ -171,6 +161,6 @@ final class SiteSurvey {
   }
 
   private long leastNanosTo(String region) {
-    return Collections.min(regions.get(region).sampleNanos);
+    return regions.get(region).samples.least().toNanos();
   }
 }

@@ -21,10 +21,12 @@ import io.tenure.edge.routing.Hosts;
 import io.tenure.edge.routing.OpenCalls;
 import io.tenure.edge.routing.Rosters;
 import io.tenure.edge.routing.Router;
+import io.tenure.gateway.Items;
 import io.tenure.loop.Ticker;
 import io.tenure.telemetry.Tracing;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
+import io.tenure.wire.Carried;
 import io.tenure.wire.Echo;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Invitation;
@@ -232,14 +234,32 @@ public final class Lane implements Receiver {
 
   @Override
   public void receiveAll(Address from, List<Message> messages) {
+    if (from.isGateway()) {
+      messages.forEach(message -> takeFromGateway(from.node(), message));
+      return;
+    }
     isolation.heardFrom(from.node());
     hosts.expect(messages);
     for (int i = 0; i < messages.size(); i++) {
       if (messages.get(i) instanceof Reply reply) {
-        hosts.replied(from.node(), reply);
+        hosts.replied(from, reply);
       } else {
         take(from, messages.get(i));
       }
+    }
+  }
+
+  private void takeFromGateway(String gateway, Message message) {
+    if (hosts.heardFromGateway(gateway, message)
+        && message instanceof Carried carried
+        && carried.getLeg() == Carried.Leg.TO_SITE) {
+      var _ = Items.open(carried, gateway, this::takeCarried);
+    }
+  }
+
+  private void takeCarried(Address host, List<Message> messages) {
+    if (context.layout().isHost(host.node())) {
+      receiveAll(host, messages);
     }
   }
 
@@ -257,7 +277,7 @@ public final class Lane implements Receiver {
         rosters.check(suspended.getShard());
         isolation.ownerIsSuspended(suspended.getShard());
       }
-      default -> hosts.receive(from.node(), message);
+      default -> hosts.receive(from, message);
     }
   }
 

@@ -41,6 +41,7 @@ import io.tenure.wire.Receiver;
 import io.tenure.wire.Shares;
 import io.tenure.wire.Unsubscribe;
 import io.tenure.wire.WakeUp;
+import io.tenure.wire.WayLost;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -306,6 +307,10 @@ public final class Host implements Receiver {
           shared
               .subscriptions()
               .pace(new Subscriptions.Id(from, pace.getSubscription()), pace.getEventsPerSecond());
+      case WayLost _ -> {
+        shared.subscriptions().endAllFrom(from);
+        admission.linkLost(from.node());
+      }
       case Echo echo -> admission.lag.returned(echo);
       case Ping _ when !isStarting -> context.outbox().send(from, answerToPing());
       default -> {}

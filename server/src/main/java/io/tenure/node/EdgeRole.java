@@ -11,6 +11,7 @@ import io.tenure.edge.http.HttpServer;
 import io.tenure.edge.http.NodeControls;
 import io.tenure.edge.routing.Hints;
 import io.tenure.edge.yjs.YjsProtocol;
+import io.tenure.gateway.Gateway;
 import io.tenure.net.NettyLoop;
 import io.tenure.wire.Address;
 import java.net.InetSocketAddress;
@@ -44,6 +45,8 @@ final class EdgeRole {
       lanes.put(loop.events(), lane);
       loop.allowPauses(lane::patienceNanos, /* servesClients= */ true);
     }
+    // On the links' loop, what it passes on changes no thread, and waits for no client's socket.
+    wiring.start(Address.gateway(wiring.self.getId()), wiring.transport.loop(), Gateway::new);
     drainer = HttpServer.start(http, loops, lanes, budgets, YjsProtocol::new, node, wiring.meters);
   }
 

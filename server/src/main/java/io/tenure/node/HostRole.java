@@ -11,6 +11,8 @@ import io.tenure.code.local.LoadedCode;
 import io.tenure.edge.HostLane;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.routing.Hints;
+import io.tenure.gateway.Courier;
+import io.tenure.gateway.GatewayIntake;
 import io.tenure.host.Host;
 import io.tenure.host.HostDispatcher;
 import io.tenure.host.ResultRouter;
@@ -108,7 +110,7 @@ final class HostRole {
               address,
               loop,
               tagged(wiring.meters, number),
-              outbox -> results.watch(number, outbox),
+              outbox -> Courier.ofHost(loop, results.watch(number, outbox)),
               context ->
                   new Host(
                       context,
@@ -148,8 +150,11 @@ final class HostRole {
               Duration.ofMillis(250),
               () -> it.host().standAside(repair.impairment().isPresent() || it.host().lacksCode()));
     }
+    var dispatcher = new HostDispatcher(running.stream().map(Running::mailbox).toList(), results);
+    wiring.transport.register(address, dispatcher);
     wiring.transport.register(
-        address, new HostDispatcher(running.stream().map(Running::mailbox).toList(), results));
+        Address.gatewayIntake(options.id),
+        new GatewayIntake(wiring::layout, dispatcher, wiring.transport.outbox(address)));
   }
 
   Optional<String> obstacle() {

@@ -1,12 +1,20 @@
 package io.tenure.wire;
 
-/** One mailbox on one node. */
-public record Address(String node, int mailbox) {
+/**
+ * One mailbox on one node.
+ *
+ * @param gateway the node through which messages to and from it pass, or empty if they go directly.
+ *     An answer to a sender's address thus goes back the way that the message came. It is the same
+ *     mailbox by any way, so the gateway does not count in {@link #equals}
+ */
+public record Address(String node, int mailbox, String gateway) {
   private static final int MEMBER = 1;
   private static final int HOST = 2;
   private static final int RAFT = 3;
   private static final int MAP_CONFIRMATION = 6;
+  private static final int GATEWAY_INTAKE = 7;
   private static final int ADMIN = 8;
+  private static final int GATEWAY = 9;
   private static final int CODE = 10;
   private static final int DEPLOY_RELAY = 11;
   private static final int BACKUP_RELAY = 12;
@@ -16,6 +24,10 @@ public record Address(String node, int mailbox) {
   private static final int FIRST_EDGE_LANE = 16;
   private static final int FIRST_HOST_LANE = 512;
   private static final int FIRST_GROUP = 1024;
+
+  public Address(String node, int mailbox) {
+    this(node, mailbox, "");
+  }
 
   /** The part of every node that keeps its copy of the cluster map. */
   public static Address member(String node) {
@@ -71,6 +83,16 @@ public record Address(String node, int mailbox) {
     return new Address(node, RETURNING_LOAD);
   }
 
+  /** The part of an edge in a region that passes messages between sites and hosts. */
+  public static Address gateway(String node) {
+    return new Address(node, GATEWAY);
+  }
+
+  /** The part of a host that takes what gateways carry to it. */
+  public static Address gatewayIntake(String node) {
+    return new Address(node, GATEWAY_INTAKE);
+  }
+
   public static Address edgeLane(String node, int lane) {
     return new Address(node, FIRST_EDGE_LANE + lane);
   }
@@ -87,5 +109,27 @@ public record Address(String node, int mailbox) {
 
   public boolean isHost() {
     return mailbox == HOST;
+  }
+
+  public boolean isGateway() {
+    return mailbox == GATEWAY;
+  }
+
+  public boolean isEdgeLane() {
+    return mailbox >= FIRST_EDGE_LANE && mailbox < FIRST_HOST_LANE;
+  }
+
+  public boolean isDirect() {
+    return gateway.isEmpty();
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Address it && mailbox == it.mailbox && node.equals(it.node);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * node.hashCode() + mailbox;
   }
 }

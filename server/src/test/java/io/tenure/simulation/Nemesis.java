@@ -48,7 +48,10 @@ final class Nemesis {
 
   private void strike() {
     world.faultBegins();
-    SimNode node = world.pick(world.chance(0.5) ? cluster.hosts : nodes);
+    SimNode node =
+        cluster.hasSites() && world.chance(0.4)
+            ? world.pick(cluster.gateways)
+            : world.pick(world.chance(0.5) ? cluster.hosts : nodes);
     SimNode other = world.pick(nodes);
     List<SimNode> region =
         nodes.stream().filter(each -> each.info.getRegion().equals(node.info.getRegion())).toList();
@@ -61,7 +64,13 @@ final class Nemesis {
       }
       case 4 -> inject("isolate " + node.id(), cut(List.of(node), nodes));
       case 5 -> inject("isolate the region of " + node.id(), cut(region, nodes));
-      case 6 -> inject("cut " + node.id() + " from the stores", cut(List.of(node), cluster.stores));
+      case 6 -> {
+        if (cluster.gateways.contains(node)) {
+          inject("cut " + node.id() + " from the hosts", cut(List.of(node), cluster.hosts));
+        } else {
+          inject("cut " + node.id() + " from the stores", cut(List.of(node), cluster.stores));
+        }
+      }
       case 7 -> inject("cut " + node.id() + " from the edges", cut(List.of(node), cluster.edges));
       case 8 -> {
         world.note("reset the links of " + node.id());

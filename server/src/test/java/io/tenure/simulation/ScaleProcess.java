@@ -9,6 +9,9 @@ import io.tenure.coordinator.Planner;
 import io.tenure.edge.Lane;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.routing.Hints;
+import io.tenure.gateway.Courier;
+import io.tenure.gateway.Gateway;
+import io.tenure.gateway.GatewayIntake;
 import io.tenure.group.Machine;
 import io.tenure.host.Host;
 import io.tenure.host.lease.IdleRelease;
@@ -24,6 +27,7 @@ import io.tenure.wire.ClusterIds;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Outbox;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Report;
 import io.tenure.wire.Role;
@@ -76,9 +80,15 @@ final class ScaleProcess implements Member.Owner {
       start(
           Address.edgeLane(node.id(), 0),
           context -> new Lane(context, new Hints(10_000), Budgets.ofHeap()));
+      start(Address.gateway(node.id()), Gateway::new);
     }
     if (has(Role.HOST)) {
-      start(Address.host(node.id()), ScaleProcess::newHost);
+      Address address = Address.host(node.id());
+      start(address, ScaleProcess::newHost);
+      Receiver host = node.mailboxes.get(address.mailbox());
+      start(
+          Address.gatewayIntake(node.id()),
+          context -> new GatewayIntake(context.layouts(), host, context.outbox()));
     }
     follow(layout.map());
   }
@@ -94,12 +104,13 @@ final class ScaleProcess implements Member.Owner {
   }
 
   private void start(Address address, Function<Context, Receiver> logic) {
+    Outbox outbox = cluster.network.outbox(address);
     var context =
         new Context(
             node.info,
             address,
             node.loop(),
-            cluster.network.outbox(address),
+            address.isHost() ? Courier.ofHost(node.loop(), outbox) : outbox,
             cluster.world.random.split(),
             () -> layout,
             cluster.meters);

@@ -10,6 +10,9 @@ import io.tenure.edge.HostLane;
 import io.tenure.edge.Lane;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.routing.Hints;
+import io.tenure.gateway.Courier;
+import io.tenure.gateway.Gateway;
+import io.tenure.gateway.GatewayIntake;
 import io.tenure.group.Machine;
 import io.tenure.group.Records;
 import io.tenure.group.StampedMachine;
@@ -43,11 +46,14 @@ import io.tenure.wire.Methods;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.RegistryCalls;
+import io.tenure.wire.Role;
+import io.tenure.wire.Site;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -65,6 +71,9 @@ final class SimCluster {
   /** From this seed on, region a has three shards, and a {@link Mover} moves shares too. */
   static final long FIRST_SEED_WITH_TRANSFERS = 900_000_000_000L;
 
+  /** In the billion seeds from this one, most clients are at two sites, behind gateways. */
+  static final long FIRST_SEED_WITH_SITES = 14_000_000_000L;
+
   /** It has a copy of the partition too, which region c asks first. */
   private static final String LEARNER = "c-host";
 
@@ -76,6 +85,10 @@ final class SimCluster {
   final List<SimNode> stores;
   final List<SimNode> hosts;
   final List<SimNode> edges;
+
+  /** Empty without sites. */
+  final List<SimNode> gateways;
+
   final List<SimGroup> groups = new ArrayList<>();
   final MeterRegistry meters = new SimpleMeterRegistry();
 
@@ -130,7 +143,14 @@ final class SimCluster {
     stores =
         nodes(node -> groups.forEach(group -> group.boot(node)), "a-store", "b-store", "c-store");
     hosts = nodes(this::bootHost, "a-host-1", "a-host-2", "b-host", "c-host");
-    edges = nodes(this::bootEdge, "a-edge", "c-edge");
+    if (hasSites()) {
+      gateways = nodes(this::bootEdge, "a-edge", "a-edge-2", "b-edge", "c-edge");
+      List<SimNode> sites = nodes(this::bootEdge, "s-edge", "t-edge");
+      edges = List.of(sites.getFirst(), sites.getLast(), gateways.getFirst());
+    } else {
+      gateways = List.of();
+      edges = nodes(this::bootEdge, "a-edge", "c-edge");
+    }
     ClusterMap.Builder map = ClusterMap.newBuilder().setVersion(1).setFormat(Formats.NEWEST);
     // So the shards audit their objects after each transfer, which must never harm a sound one.
     map.setUpgradedFrom(EarlierFormats.SECOND);
@@ -141,6 +161,10 @@ final class SimCluster {
       int millis = SimNetwork.roundTripMillis(from, to);
       map.addDistances(
           Distance.newBuilder().setFromRegion(from).setToRegion(to).setRoundTripMillis(millis));
+    }
+    if (hasSites()) {
+      map.addSites(Site.newBuilder().setName("s").addAllNearestRegions(List.of("a", "b", "c")));
+      map.addSites(Site.newBuilder().setName("t").addAllNearestRegions(List.of("c", "a", "b")));
     }
     map.addGroups(addGroup(1, Group.Kind.PARTITION, 1, 0, 2).toBuilder().addLearners(LEARNER));
     groups.getFirst().addLearner(network.nodes.get(LEARNER));
@@ -199,6 +223,10 @@ final class SimCluster {
     amendments.put(node.id(), new Amendment(base, parts, new Layout(map.build())));
   }
 
+  boolean hasSites() {
+    return world.seed / 1_000_000_000 == FIRST_SEED_WITH_SITES / 1_000_000_000;
+  }
+
   boolean hasTransfers() {
     return world.seed >= FIRST_SEED_WITH_TRANSFERS;
   }
@@ -245,8 +273,11 @@ final class SimCluster {
   private List<SimNode> nodes(Consumer<SimNode> boot, String... ids) {
     List<SimNode> nodes = new ArrayList<>();
     for (String id : ids) {
-      NodeInfo info = NodeInfo.newBuilder().setId(id).setRegion(id.substring(0, 1)).build();
-      nodes.add(new SimNode(world, info, weather.drawClockRate(world), boot));
+      NodeInfo.Builder info = NodeInfo.newBuilder().setId(id).setRegion(id.substring(0, 1));
+      if (hasSites()) {
+        info.addRoles(Role.valueOf(id.split("-", -1)[1].toUpperCase(Locale.ROOT)));
+      }
+      nodes.add(new SimNode(world, info.build(), weather.drawClockRate(world), boot));
       network.nodes.put(id, nodes.getLast());
     }
     return nodes;
@@ -316,6 +347,10 @@ final class SimCluster {
       node.mailboxes.put(
           address.mailbox(), new Lane(context(node, address), new Hints(1000), Budgets.ofHeap()));
     }
+    if (hasSites()) {
+      Address address = Address.gateway(node.id());
+      node.mailboxes.put(address.mailbox(), new Gateway(context(node, address)));
+    }
   }
 
   private void bootHost(SimNode node) {
@@ -323,7 +358,11 @@ final class SimCluster {
     List<Host> loops =
         IntStream.range(0, loopsPerHost).mapToObj(i -> newHost(node, address, i)).toList();
     IntStream.range(0, loopsPerHost).forEach(i -> loops.get(i).serveLoop(i, loopsPerHost));
-    node.mailboxes.put(address.mailbox(), new HostDispatcher(loops));
+    var dispatcher = new HostDispatcher(loops);
+    node.mailboxes.put(address.mailbox(), dispatcher);
+    node.mailboxes.put(
+        Address.gatewayIntake(node.id()).mailbox(),
+        new GatewayIntake(() -> layoutAt(node), dispatcher, network.outbox(address)));
     if (node.id().equals(LEARNER)) {
       groups.getFirst().boot(node);
     }
@@ -531,11 +570,12 @@ final class SimCluster {
   }
 
   Context context(SimNode node, Address address) {
+    Outbox outbox = network.outbox(address);
     return new Context(
         node.info,
         address,
         node.loop(),
-        network.outbox(address),
+        address.isHost() ? Courier.ofHost(node.loop(), outbox) : outbox,
         world.random.split(),
         () -> layoutAt(node),
         meters);

@@ -69,6 +69,13 @@ final class SimNetwork {
       case "ab" -> 30;
       case "ac" -> 80;
       case "bc" -> 150;
+      // Site s lies beyond a. Site t is nearest to c, but that is out of its way to b.
+      case "as" -> 10;
+      case "bs" -> 40;
+      case "cs" -> 90;
+      case "ct" -> 20;
+      case "at" -> 100;
+      case "bt" -> 120;
       default -> 1;
     };
   }

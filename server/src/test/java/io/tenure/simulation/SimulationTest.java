@@ -133,6 +133,22 @@ class SimulationTest {
         List.of("moved"), LongStream.range(first, first + Long.getLong("seeds", 3000) / 50));
   }
 
+  @Test
+  void withSitesBehindGateways_everyPromiseHolds() {
+    long first = SimCluster.FIRST_SEED_WITH_SITES;
+    long count = Long.getLong("seeds", 3000) / 6;
+    LongStream lasting =
+        LongStream.range(first + count, first + count * 3 / 2)
+            .filter(seed -> Weather.draw(new World(seed)).hasLastingFaults());
+    assertTakes(
+        List.of(
+            "tenure.gateway.guesses.passed.on",
+            "tenure.edge.gateways.lost",
+            "tenure.edge.subscriptions.moved",
+            RecoveryWatch.JUDGED),
+        LongStream.of(LongStream.concat(LongStream.range(first, first + count), lasting).toArray()));
+  }
+
   /** With {@code -Dseed=N}, it replays that seed on the real Raft. */
   @Test
   void withTheRealRaft_everyPromiseHolds() {

@@ -7,7 +7,6 @@ import io.tenure.cluster.Context;
 import io.tenure.edge.View;
 import io.tenure.edge.routing.Subscription;
 import io.tenure.loop.Pacer;
-import io.tenure.wire.Address;
 import io.tenure.wire.PresenceReport;
 import io.tenure.wire.PresenceView;
 import io.tenure.wire.Viewer;
@@ -135,7 +134,7 @@ final class EdgePresence {
     viewers.entrySet().stream()
         .limit(mostInSample)
         .forEach(viewer -> report.addSample(describe(viewer.getKey(), viewer.getValue())));
-    context.outbox().send(Address.host(subscription.route().host()), report.build());
+    subscription.send(report.build());
     joined.clear();
     left.clear();
     hasReported = true;

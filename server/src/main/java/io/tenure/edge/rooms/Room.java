@@ -66,6 +66,8 @@ public final class Room implements Subscription.Listener {
   /** The number of the present subscription's last messages for particular sockets. */
   private long lastMessageNumber;
 
+  private boolean hasSentToSockets;
+
   /** A join is on its way to the owner, or the room is pausing after one that failed. */
   private boolean asking;
 
@@ -209,6 +211,11 @@ public final class Room implements Subscription.Listener {
     }
 
     @Override
+    protected Subscription companion() {
+      return subscription;
+    }
+
+    @Override
     protected void holderIsCutOff(Hint holder) {
       if (stranding.isProvenBy(holder, router.context.nanoTime())) {
         strand();
@@ -283,6 +290,7 @@ public final class Room implements Subscription.Listener {
       if (reply.getHasSentToSockets()) {
         membership.mayHaveMissedMessages();
       }
+      hasSentToSockets = reply.getHasSentToSockets();
       lastMessageNumber = 0;
       knownCloses = reply.getCloses().getLast();
       subscription = router.hosts.subscribed(reply.getId(), route, this);
@@ -399,10 +407,14 @@ public final class Room implements Subscription.Listener {
     proceed();
   }
 
+  @Override
+  public boolean mayMove() {
+    return !asking && calls.isEmpty() && !hasSentToSockets && lastMessageNumber == 0;
+  }
+
   void unsubscribe() {
     if (subscription != null) {
-      subscription.forget();
-      router.hosts.unsubscribe(subscription.route().host(), subscription.id());
+      subscription.end();
       subscription = null;
       edgePresence.unsubscribed();
       calls.unsubscribed();

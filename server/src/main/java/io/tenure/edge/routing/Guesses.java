@@ -11,7 +11,8 @@ import java.util.Optional;
  * created in the region that calls them, and so live where a new name would be put.
  *
  * <p>A right guess saves a round trip and a wrong one costs one, so a lane guesses only while most
- * would be right. It goes on keeping score while it asks, which tells it when to start again.
+ * would be right. It goes on keeping score while it asks, which tells it when to start again. A
+ * site's gateway puts a wrong guess right within the region, so a site that has one always guesses.
  */
 final class Guesses {
   /** The score is an average over about so many of the latest names. */
@@ -19,11 +20,13 @@ final class Guesses {
 
   private final Context context;
   private final Candidates candidates;
+  private final Hosts hosts;
   private final Counter made;
   private final Counter wrong;
   private double shareRight = 1;
 
-  Guesses(Context context, Candidates candidates) {
+  Guesses(Context context, Candidates candidates, Hosts hosts) {
+    this.hosts = hosts;
     this.context = context;
     this.candidates = candidates;
     this.made = context.meters().counter("tenure.edge.guesses");
@@ -37,7 +40,7 @@ final class Guesses {
   Optional<Hint> make(Invocation invocation) {
     String here = context.layout().regionServing(context.self().getRegion());
     boolean isWantedElsewhere = !invocation.home().isEmpty() && !invocation.home().equals(here);
-    if (shareRight < 0.5 || isWantedElsewhere) {
+    if ((shareRight < 0.5 || isWantedElsewhere) && !hosts.hasGatewayTo(here)) {
       return Optional.empty();
     }
     int shard = likelyHome(invocation.object());

@@ -4,7 +4,7 @@ import io.tenure.wire.Timeouts;
 import java.time.Duration;
 import java.util.function.Supplier;
 
-/** Whether one host seems to be running. A host that is talking anyway is never pinged. */
+/** Whether one host or gateway seems to be running. One that is talking anyway is never pinged. */
 final class HostFailureDetector {
   private static final long QUIET_WITH_ROOMS_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long PING_OVERDUE_NANOS = Duration.ofMillis(250).toNanos();
@@ -61,9 +61,18 @@ final class HostFailureDetector {
     return down ? nowNanos - downSinceNanos : 0;
   }
 
+  /** Whether it has been heard since that other one was found to be down. */
+  boolean hasOutlasted(HostFailureDetector other) {
+    return !down && other.down && heardNanos - other.downSinceNanos > 0;
+  }
+
   /** A link that merely blinked should not send objects elsewhere. Silence has had its time. */
   boolean isGivenUp(long nowNanos) {
     return down && (fellSilent || downForNanos(nowNanos) >= BLINK_NANOS);
+  }
+
+  boolean isPinged() {
+    return pinged;
   }
 
   /** Its answer to a ping has taken longer than any distance explains. */

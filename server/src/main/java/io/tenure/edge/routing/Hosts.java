@@ -13,10 +13,12 @@ import io.tenure.wire.CallBody;
 import io.tenure.wire.Events;
 import io.tenure.wire.Group;
 import io.tenure.wire.Pace;
+import io.tenure.wire.PassedOn;
 import io.tenure.wire.Ping;
 import io.tenure.wire.PresenceView;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Unsubscribe;
+import io.tenure.wire.WayLost;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -55,7 +57,7 @@ public final class Hosts {
   private final Context context;
   private final Loop loop;
   private final Rosters rosters;
-  private final Map<String, Peer> peers = new LinkedHashMap<>();
+  private final Peers peers;
   private final Set<Integer> troubled = new HashSet<>();
   private final SequencedSet<String> suspects = new LinkedHashSet<>();
   private final OpenTable<PendingCall> attempts;
@@ -75,6 +77,7 @@ public final class Hosts {
     this.context = context;
     this.loop = context.loop();
     this.rosters = rosters;
+    this.peers = new Peers(context);
     this.attempts = new OpenTable<>(context.firstId());
     this.wallClock = new PassWallClock(loop);
     this.clockId = Long.hashCode(context.nanoTime());
@@ -132,7 +135,7 @@ public final class Hosts {
     Call built = attempt.setId(call.attemptId).build();
     // The builder must not keep large arguments in memory.
     attempt.setBody(CallBody.EMPTY);
-    context.outbox().send(peer.address, built);
+    peer.send(built);
   }
 
   /** Stops waiting for the reply to the call's attempt, if it still does. */
@@ -144,8 +147,9 @@ public final class Hosts {
     }
   }
 
+  /** For the reply that is being dealt with. The subscription keeps to the way that it came. */
   public Subscription subscribed(long id, Hint route, Subscription.Listener listener) {
-    Peer peer = peerOf(route.host());
+    Peer peer = lastHeard;
     var subscription = new Subscription(id, route, peer, listener);
     peer.subscriptions.put(id, subscription);
     return subscription;
@@ -157,24 +161,28 @@ public final class Hosts {
             .setSubscription(subscription.id())
             .setEventsPerSecond(eventsPerSecond)
             .build();
-    context.outbox().send(Address.host(subscription.route().host()), pace);
+    subscription.send(pace);
   }
 
-  public void unsubscribe(String host, long id) {
-    context.outbox().send(Address.host(host), Unsubscribe.newBuilder().setSubscription(id).build());
+  private static void unsubscribe(Peer peer, long id) {
+    peer.send(Unsubscribe.newBuilder().setSubscription(id).build());
   }
 
   /** Whatever a host says shows that it is alive. */
-  private Peer heardFrom(String host) {
-    if (lastHeard == null || !lastHeard.host.equals(host)) {
-      lastHeard = peerOf(host);
+  private Peer heardFrom(Address host) {
+    if (lastHeard == null || !lastHeard.isAt(host)) {
+      lastHeard = peers.at(host);
     }
     lastHeard.pulse.heard(loop.passNanos());
     return lastHeard;
   }
 
   /** For any message but a reply. */
-  public void receive(String host, Message message) {
+  public void receive(Address host, Message message) {
+    if (message instanceof WayLost) {
+      linkLost(peers.at(host));
+      return;
+    }
     Peer peer = heardFrom(host);
     switch (message) {
       case Events events -> {
@@ -182,7 +190,7 @@ public final class Hosts {
         if (subscription != null) {
           subscription.listener.events(events);
         } else {
-          unsubscribe(host, events.getSubscription());
+          unsubscribe(peer, events.getSubscription());
         }
       }
       case PresenceView view -> {
@@ -192,8 +200,41 @@ public final class Hosts {
         }
       }
       case Unsubscribe end -> ended(peer, end.getSubscription());
+      case PassedOn notice -> passedOn(peer, notice);
       default -> {}
     }
+  }
+
+  /** The attempt stays the same one, and its reply now comes from another host. */
+  private void passedOn(Peer peer, PassedOn notice) {
+    PendingCall call = attemptWith(peer, notice.getId());
+    if (call == null) {
+      return;
+    }
+    String host = notice.getHost();
+    if (context.layout().isHost(host)
+        && call.passedOn(new Hint(notice.getShard(), host, 0, 0))
+        && !isDown(host)) {
+      peer.attempts--;
+      call.peer = peers.on(peer.way, host);
+      call.peer.attempts++;
+    } else {
+      lose(notice.getId(), /* blameRoute= */ false);
+    }
+  }
+
+  /** Takes any message from a gateway. Returns whether what it carries may be believed. */
+  public boolean heardFromGateway(String gateway, Message message) {
+    return peers.ways.heard(gateway, message);
+  }
+
+  boolean hasGatewayTo(String region) {
+    return !peers.ways.toward(region).isDirect();
+  }
+
+  /** It changes whenever {@link #peerOf} may have. */
+  int waysVersion() {
+    return peers.version();
   }
 
   private void ended(Peer peer, long id) {
@@ -224,7 +265,7 @@ public final class Hosts {
     touched = sum;
   }
 
-  public void replied(String host, Reply reply) {
+  public void replied(Address host, Reply reply) {
     Peer peer = heardFrom(host);
     peer.pulse.saidStopping(reply.getHostIsStopping());
     PendingCall call = attemptWith(peer, reply.getId());
@@ -240,7 +281,7 @@ public final class Hosts {
       call.replied(peer.host, reply);
     } else if (reply.getSubscribed()) {
       // A subscription that we had given up on has started after all.
-      unsubscribe(peer.host, reply.getId());
+      unsubscribe(peer, reply.getId());
     } else {
       Overdue late = overdue.remove(reply.getId());
       if (late != null && late.route().host().equals(peer.host) && late.call().takesLateReply()) {
@@ -249,17 +290,22 @@ public final class Hosts {
     }
   }
 
-  public void linkLost(String host) {
-    Peer peer = peers.get(host);
-    if (peer != null) {
-      peer.pulse.markDown(context.nanoTime());
-      loseAll(List.of(peer), (_, _) -> true);
+  public void linkLost(String node) {
+    List<Peer> behind = peers.gatewayLost(node);
+    if (!behind.isEmpty()) {
+      loseAll(behind, (_, _) -> true);
     }
+    peers.direct(node).ifPresent(this::linkLost);
+  }
+
+  private void linkLost(Peer peer) {
+    peer.pulse.markDown(context.nanoTime());
+    loseAll(List.of(peer), (_, _) -> true);
   }
 
   /** Gives up on everything that was sent under a tenancy that has since ended. */
   public void rosterChanged() {
-    loseAll(peers.values(), (_, route) -> rosters.hasEnded(route));
+    loseAll(peers.all(), (_, route) -> rosters.hasEnded(route));
   }
 
   public void tick() {
@@ -267,17 +313,22 @@ public final class Hosts {
     budget = Math.min(MAX_BUDGET, budget + CALLS_PER_RESEND);
     troubled.clear();
     overdue.values().removeIf(late -> !late.call().takesLateReply());
+    List<Peer> bypassed = peers.tick();
+    lastHeard = null;
+    if (!bypassed.isEmpty()) {
+      loseAll(bypassed, (_, _) -> true);
+    }
     doubtSomeSuspects(nowNanos);
     HostFailureDetector.Pauses pauses =
         HostFailureDetector.Pauses.among(
             count(peer -> !peer.subscriptions.isEmpty()), count(peer -> peer.pulse.isDown()));
     List<Peer> down = new ArrayList<>();
-    for (Peer peer : List.copyOf(peers.values())) {
+    for (Peer peer : List.copyOf(peers.all())) {
       boolean wasDown = peer.pulse.isDown();
       if (peer.pulse.tick(nowNanos, peer.attempts > 0, !peer.subscriptions.isEmpty(), pauses)) {
-        context.outbox().send(peer.address, Ping.getDefaultInstance());
+        peer.send(Ping.getDefaultInstance());
       }
-      if (peer.pulse.isDown()) {
+      if (peer.pulse.isDown() && !peer.way.pulse.isDown()) {
         down.add(peer);
         if (!wasDown) {
           suspectRegionOf(peer.host);
@@ -302,8 +353,8 @@ public final class Hosts {
         });
     for (Peer peer : down) {
       boolean hasLeft = context.layout().node(peer.host).isEmpty();
-      if (hasLeft && peer.attempts == 0 && peer.subscriptions.isEmpty()) {
-        peers.remove(peer.host);
+      if (hasLeft && !peer.isInUse()) {
+        peers.remove(peer);
         lastHeard = null;
       }
     }
@@ -317,7 +368,7 @@ public final class Hosts {
     Layout layout = context.layout();
     String region = layout.regionOf(silent);
     Predicate<String> isThere = host -> layout.regionOf(host).equals(region);
-    List<String> known = peers.keySet().stream().filter(isThere).toList();
+    List<String> known = peers.hosts().stream().filter(isThere).toList();
     if (known.stream().filter(host -> isDown(host) && !isCutOff(host)).count() >= 2) {
       layout.groups(Group.Kind.SHARD).stream()
           .flatMap(shard -> shard.getHostsList().stream())
@@ -337,7 +388,7 @@ public final class Hosts {
   }
 
   private int count(Predicate<Peer> which) {
-    return (int) peers.values().stream().filter(which).count();
+    return (int) peers.all().stream().filter(which).count();
   }
 
   private void chaseSlowAttempts(long nowNanos) {
@@ -393,12 +444,8 @@ public final class Hosts {
     }
   }
 
+  /** The one to which new attempts for this host go. */
   Peer peerOf(String host) {
-    Peer peer = peers.get(host);
-    if (peer == null) {
-      peer = new Peer(host, context);
-      peers.put(host, peer);
-    }
-    return peer;
+    return peers.of(host);
   }
 }

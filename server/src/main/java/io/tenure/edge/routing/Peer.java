@@ -1,14 +1,16 @@
 package io.tenure.edge.routing;
 
+import com.google.protobuf.Message;
 import io.tenure.cluster.Context;
 import io.tenure.wire.Address;
+import io.tenure.wire.Outbox;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** What one lane knows of one host. */
+/** What one lane knows of one host, as it is reached by one way. */
 final class Peer {
   final String host;
-  final Address address;
+  final Way way;
   final HostFailureDetector pulse;
   final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
 
@@ -23,9 +25,26 @@ final class Peer {
    */
   long aheadMillis;
 
-  Peer(String host, Context context) {
+  private final Address address;
+  private final Outbox outbox;
+
+  Peer(String host, Way way, Context context) {
     this.host = host;
-    this.address = Address.host(host);
+    this.way = way;
+    this.address = new Address(host, Address.host(host).mailbox(), way.gateway);
+    this.outbox = way.outbox;
     this.pulse = new HostFailureDetector(() -> context.layout().timeouts(), context.nanoTime());
+  }
+
+  void send(Message message) {
+    outbox.send(address, message);
+  }
+
+  boolean isAt(Address sender) {
+    return host.equals(sender.node()) && address.gateway().equals(sender.gateway());
+  }
+
+  boolean isInUse() {
+    return attempts > 0 || !subscriptions.isEmpty();
   }
 }

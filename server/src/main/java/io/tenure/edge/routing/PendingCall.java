@@ -71,6 +71,11 @@ public abstract class PendingCall {
     throw new IllegalStateException("this kind of call is not shared");
   }
 
+  /** A gateway has sent the attempt on by this route. Returns false if that cannot be followed. */
+  boolean passedOn(Hint next) {
+    return false;
+  }
+
   boolean takesLateReply() {
     return false;
   }

@@ -4,7 +4,6 @@ import io.tenure.cluster.Layout;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
-import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Lengths;
@@ -76,6 +75,11 @@ public abstract class RoutedCall extends PendingCall {
    */
   protected boolean waitsForSlowHost() {
     return false;
+  }
+
+  /** The subscription whose events the answer must not overtake, or null. */
+  protected Subscription companion() {
+    return null;
   }
 
   /** Hears of each redirect to a host that this edge cannot reach. */
@@ -231,7 +235,9 @@ public abstract class RoutedCall extends PendingCall {
             .setContests(contests)
             .setGuessed(isGuess(chosen));
     if (prepare(attempt)) {
-      router.hosts.send(to, chosen, attempt, this);
+      Subscription companion = companion();
+      boolean goesAlong = companion != null && companion.peer.host.equals(to.host);
+      router.hosts.send(goesAlong ? companion.peer : to, chosen, attempt, this);
     } else {
       timeOut();
     }
@@ -260,6 +266,19 @@ public abstract class RoutedCall extends PendingCall {
     } else {
       answeredAtHome(taken, code, reply);
     }
+  }
+
+  @Override
+  final boolean passedOn(Hint next) {
+    if (!isGuess(route) || !router.context.layout().isShard(next.shard())) {
+      return false;
+    }
+    router.guesses.score(object(), next.shard(), /* wasGuessed= */ true);
+    router.hints.learn(hintKey, Hint.homeOnly(next.shard()));
+    shard = next.shard();
+    crewShard = shard;
+    route = next;
+    return true;
   }
 
   @Override
@@ -370,7 +389,7 @@ public abstract class RoutedCall extends PendingCall {
     router
         .candidates
         .choose(object(), serving, decliners)
-        .ifPresent(chosen -> router.context.outbox().send(Address.host(chosen.host()), claim));
+        .ifPresent(chosen -> router.hosts.peerOf(chosen.host()).send(claim));
   }
 
   private void turnedAway(Hint route, Reply reply) {

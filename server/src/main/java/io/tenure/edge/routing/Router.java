@@ -36,11 +36,12 @@ public final class Router {
   final SharedReads gets;
   public final SharedReads socketReads;
 
-  /** The tenancies that were found to serve, as of one map and one version of the rosters. */
+  /** The tenancies that were found to serve, as of one version of map, rosters and ways. */
   private final Serving[] serving = new Serving[SERVING_SLOTS];
 
   private Layout judgedLayout;
   private int judgedRosters;
+  private int judgedWays;
 
   /** By the tenancy that they wait for, so that a tick looks at each dead host once. */
   private final Map<Hint, List<RoutedCall>> parked = new LinkedHashMap<>();
@@ -62,7 +63,7 @@ public final class Router {
     this.hosts = hosts;
     this.rosters = rosters;
     this.candidates = new Candidates(context, hosts, rosters);
-    this.guesses = new Guesses(context, candidates);
+    this.guesses = new Guesses(context, candidates, hosts);
     this.takeovers = new Takeovers(context.loop(), calls.admission::expectBacklog);
     this.redirects = context.meters().counter("tenure.edge.redirects");
     this.retries = context.meters().counter("tenure.edge.retries");
@@ -91,7 +92,8 @@ public final class Router {
    */
   @SuppressWarnings("ReferenceEquality")
   Peer servingOwnerOf(Hint hint) {
-    if (context.layout() != judgedLayout || rosters.version() != judgedRosters) {
+    if (context.layout() != judgedLayout || rosters.version() != judgedRosters || hosts.waysVersion() != judgedWays) {
+      judgedWays = hosts.waysVersion();
       judgedLayout = context.layout();
       judgedRosters = rosters.version();
       Arrays.fill(serving, null);

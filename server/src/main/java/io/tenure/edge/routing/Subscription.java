@@ -1,7 +1,9 @@
 package io.tenure.edge.routing;
 
+import com.google.protobuf.Message;
 import io.tenure.wire.Events;
 import io.tenure.wire.PresenceView;
+import io.tenure.wire.Unsubscribe;
 
 /** A room's subscription to its object's owner. It has the id of the attempt that started it. */
 public final class Subscription {
@@ -12,6 +14,9 @@ public final class Subscription {
 
     /** Nothing more will be heard. If the route is to blame, its hint should go. */
     void lost(boolean blameRoute);
+
+    /** Whether no socket would notice if it were lost now, and begun again. */
+    boolean mayMove();
   }
 
   final Peer peer;
@@ -38,8 +43,19 @@ public final class Subscription {
     return route;
   }
 
+  /** To the owner. It all goes the way by which the subscription began, and so keeps its order. */
+  public void send(Message message) {
+    peer.send(message);
+  }
+
+  /** Tells the owner too. */
+  public void end() {
+    forget();
+    send(Unsubscribe.newBuilder().setSubscription(id).build());
+  }
+
   /** Returns false if it had been forgotten before. */
-  public boolean forget() {
+  private boolean forget() {
     return peer.subscriptions.remove(id, this);
   }
 

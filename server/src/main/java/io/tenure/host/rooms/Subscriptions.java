@@ -14,6 +14,7 @@ import io.tenure.wire.Unsubscribe;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * The edges' subscriptions to this host's objects. A subscription also orders the calls from that
@@ -163,8 +164,16 @@ public final class Subscriptions {
 
   /** Events to this node may have been lost, and it cannot tell unless another follows. */
   public void endAllOf(String node) {
-    List<Id> ids = all.keySet().stream().filter(id -> id.edge().node().equals(node)).toList();
-    ids.forEach(this::end);
+    endIf(edge -> edge.node().equals(node) || edge.gateway().equals(node));
+  }
+
+  /** The same for one lane, whose gateway says that it may have lost messages. */
+  public void endAllFrom(Address lane) {
+    endIf(edge -> edge.equals(lane) && edge.gateway().equals(lane.gateway()));
+  }
+
+  private void endIf(Predicate<Address> isAffected) {
+    all.keySet().stream().filter(id -> isAffected.test(id.edge())).toList().forEach(this::end);
   }
 
   public List<Address> edgesOf(TenancyView tenancy) {

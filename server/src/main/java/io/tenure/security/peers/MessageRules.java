@@ -6,6 +6,7 @@ import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
+import io.tenure.wire.Carried;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.ClockReading;
 import io.tenure.wire.ClockWanted;
@@ -121,6 +122,10 @@ public final class MessageRules {
     allow(ClaimAhead.class, EDGE.or(HOST).or(REPLICA));
     allow(Unsubscribe.class, EDGE.or(HOST));
     allow(Ping.class, EDGE.or(HOST));
+    // Its receiver also checks what it carries, and by its map that a gateway is in a region.
+    allowIf(
+        Carried.class,
+        (sender, it) -> (it.getLeg() == Carried.Leg.FROM_HOST ? HOST : EDGE).test(sender));
 
     // Between hosts.
     allow(Deaths.class, HOST);
