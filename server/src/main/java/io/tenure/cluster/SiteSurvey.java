@@ -94,8 +94,7 @@ final class SiteSurvey {
   private void ask(Region region, String node) {
     long nowNanos = context.nanoTime();
     boolean isSilent = region.skipped >= RecentRoundTrips.SAMPLES_KEPT && !region.asked.isEmpty();
-    long pauseNanos =
-        !region.samples.hasAllSamples() && !isSilent ? EAGER_NANOS : USUAL_NANOS;
+    long pauseNanos = !region.samples.hasAllSamples() && !isSilent ? EAGER_NANOS : USUAL_NANOS;
     region.asked = node;
     region.dueNanos = nowNanos + pauseNanos + context.random().nextLong(pauseNanos / 10);
     context.outbox().send(Address.member(node), Echo.newBuilder().setSentNanos(nowNanos).build());

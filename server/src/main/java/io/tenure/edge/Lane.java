@@ -80,7 +80,7 @@ public final class Lane implements Receiver {
     this.follower = new HomeFollower(context, groupClient, homes);
     router = new Router(context, calls, hints, homes, hosts, rosters, budgets);
     inspector = new Inspector(context, groupClient, homes);
-    fanOut = new FanOutQueue(context.loop());
+    fanOut = new FanOutQueue(context.loop(), calls::taken);
     unusedNames = new UnusedNameWatch(context, homes);
     isolation = new IsolationDetector(context, groupClient);
     ticker = new Ticker(context.loop(), TICK, this::tick);

@@ -63,7 +63,7 @@ class MissedMessagesTest {
   }
 
   /** Returns how many gaps there were. */
-  private static long storm(long seed) {
+  static long storm(long seed) {
     var bench = new Workbench(seed, Teacher.class);
     World world = bench.world;
     var nemesis = new Nemesis(world, bench.cluster);

@@ -32,7 +32,7 @@ class PresenceTest {
                 assertThatCode(() -> storm(seed)).as("seed %d", seed).doesNotThrowAnyException());
   }
 
-  private static void storm(long seed) {
+  static void storm(long seed) {
     boolean hasHook = seed % 4 != 0;
     var party = new Party(seed, hasHook ? "lobby/x" : "tape/x");
     var nemesis = new Nemesis(party.world, party.cluster);

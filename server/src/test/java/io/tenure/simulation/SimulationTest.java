@@ -146,7 +146,8 @@ class SimulationTest {
             "tenure.edge.gateways.lost",
             "tenure.edge.subscriptions.moved",
             RecoveryWatch.JUDGED),
-        LongStream.of(LongStream.concat(LongStream.range(first, first + count), lasting).toArray()));
+        LongStream.of(
+            LongStream.concat(LongStream.range(first, first + count), lasting).toArray()));
   }
 
   /** With {@code -Dseed=N}, it replays that seed on the real Raft. */

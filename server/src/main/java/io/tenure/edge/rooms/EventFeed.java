@@ -17,10 +17,14 @@ import java.util.Set;
  * seat has missed, by joining late or through a failover, comes from storage.
  *
  * <p>The work is done in <em>passes</em> over the seats, a few seats at a time, when the lane's
- * {@link FanOutQueue} says so. Events that come during one pass share the next.
+ * {@link FanOutQueue} says so. Events that come during one pass share the next, and a big room may
+ * gather them for longer, as {@link CrowdWrites} says.
  */
 final class EventFeed {
   private static final int MOST_EVENTS_PER_PASS = 64;
+
+  /** So much fills whole packets, and gains nothing from further company. */
+  private static final int MOST_GATHERED_BYTES = 32 << 10;
 
   private static final class Pass {
     final RoomMember[] seats;
@@ -87,6 +91,9 @@ final class EventFeed {
   private long waitingSinceNanos;
 
   private long deliveries;
+
+  /** The last pass has used up the room's socket writes for the moment. */
+  private boolean isGathering;
 
   EventFeed(String object, GroupClient groupClient, Router router, FanOutQueue fanOut) {
     this.loop = router.context.loop();
@@ -227,6 +234,7 @@ final class EventFeed {
   private boolean needsNoPass(Events events) {
     return events.getFirst() == latest + 1
         && (long) size * events.getDataCount() <= FanOutQueue.DELIVERIES_AT_ONCE
+        && passedUpTo == latest
         && !hasWork()
         && behind.isEmpty();
   }
@@ -275,13 +283,36 @@ final class EventFeed {
   }
 
   private boolean hasWork() {
-    return pass != null || passedUpTo < latest || needsCatchUp || nextPage != null;
+    return pass != null || hasNewsDue() || needsCatchUp || nextPage != null;
+  }
+
+  private boolean hasNewsDue() {
+    return passedUpTo < latest
+        && (!isGathering
+            || latest - passedUpTo >= MOST_EVENTS_PER_PASS
+            || unsent.bytes() >= MOST_GATHERED_BYTES);
+  }
+
+  private void gatherAfterThisPass() {
+    long nanos = isGathering ? 0 : fanOut.crowdWrites.spend(size);
+    if (nanos > 0) {
+      isGathering = true;
+      loop.after(nanos, this::endGathering);
+    }
+  }
+
+  private void endGathering() {
+    isGathering = false;
+    fanOut.serve(this);
   }
 
   private Pass beginPass() {
-    List<Event> events = unsent.oldest(MOST_EVENTS_PER_PASS);
-    boolean hasNews = passedUpTo < latest;
-    passedUpTo = events.size() == MOST_EVENTS_PER_PASS ? events.getLast().number : latest;
+    boolean hasNews = hasNewsDue();
+    List<Event> events = hasNews ? unsent.oldest(MOST_EVENTS_PER_PASS) : List.of();
+    if (hasNews) {
+      passedUpTo = events.size() == MOST_EVENTS_PER_PASS ? events.getLast().number : latest;
+      gatherAfterThisPass();
+    }
     var next =
         new Pass(
             hasNews ? seatArray() : behind.toArray(RoomMember[]::new),

@@ -4,6 +4,7 @@ import io.tenure.flow.SlicedWork;
 import io.tenure.loop.Loop;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.function.LongSupplier;
 
 /**
  * The rooms of one lane that have events to hand out. One event can mean tens of thousands of
@@ -17,10 +18,13 @@ public final class FanOutQueue {
   private static final int DELIVERIES_PER_TURN = 512;
   private static final int MOST_TURNS_PER_SLICE = 32;
 
+  final CrowdWrites crowdWrites;
   private final SequencedSet<EventFeed> waiting = new LinkedHashSet<>();
   private final SlicedWork slices;
 
-  public FanOutQueue(Loop loop) {
+  /** {@code callsTaken} counts all the calls that the lane has ever taken. */
+  public FanOutQueue(Loop loop, LongSupplier callsTaken) {
+    crowdWrites = new CrowdWrites(loop, callsTaken);
     slices =
         new SlicedWork(
             loop::nanoTime,

@@ -30,6 +30,10 @@ final class RecentEvents {
     return events.containsKey(event.number);
   }
 
+  long bytes() {
+    return bytes;
+  }
+
   boolean isEmpty() {
     return events.isEmpty();
   }

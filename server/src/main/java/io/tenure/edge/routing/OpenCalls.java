@@ -40,6 +40,7 @@ public final class OpenCalls {
   private final CallMeters meters;
   private final Limiter limiter;
   private boolean hasGivenUp;
+  private long taken;
 
   public OpenCalls(
       Context context, Function<String, Hint> owners, Leaders leaders, Budgets budgets) {
@@ -57,6 +58,10 @@ public final class OpenCalls {
     return open.size() == 0;
   }
 
+  public long taken() {
+    return taken;
+  }
+
   /** See {@link AdmissionController#admit}. */
   public Answerable letIn(Client client, Invocation invocation, Answerable to) {
     return admission.admit(client, invocation.body(), open.size(), to);
@@ -64,6 +69,7 @@ public final class OpenCalls {
 
   /** If there is no room, the call has been answered when this returns false. */
   public boolean admit(PendingCall call) {
+    taken++;
     meters.taken();
     call.startedNanos = loop.passNanos();
     if (hasGivenUp) {

@@ -92,7 +92,9 @@ public final class Router {
    */
   @SuppressWarnings("ReferenceEquality")
   Peer servingOwnerOf(Hint hint) {
-    if (context.layout() != judgedLayout || rosters.version() != judgedRosters || hosts.waysVersion() != judgedWays) {
+    if (context.layout() != judgedLayout
+        || rosters.version() != judgedRosters
+        || hosts.waysVersion() != judgedWays) {
       judgedWays = hosts.waysVersion();
       judgedLayout = context.layout();
       judgedRosters = rosters.version();

@@ -10,11 +10,14 @@ import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
 import io.tenure.edge.Subscriber;
 import io.tenure.edge.rooms.RoomMember;
+import io.tenure.loop.CpuLoad;
 import io.tenure.wire.Events;
 import io.tenure.wire.Pace;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -125,6 +128,40 @@ class BigRoomTest {
     node.loop.runFor(1000);
     assertThat(crowd).noneMatch(listener -> listener.isPaused);
     assertThat(socket.channel.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void theCoresAreBusy_aSteadyStreamReachesEachSeatInFewWrites_andALoneEventAtOnce() {
+    join(OptionalLong.empty());
+    Listener listener = crowd.getLast();
+    post(1, "lone");
+    node.loop.runFor(30);
+    assertThat(listener.last).isOne();
+
+    assertThat(writesForHundredPosts(listener)).isBetween(25, 35);
+  }
+
+  @Test
+  void theCoresAreIdle_aSteadyStreamIsNotGathered() {
+    node.loop.cpu = CpuLoad.LIGHT;
+    join(OptionalLong.empty());
+
+    assertThat(writesForHundredPosts(crowd.getLast())).isEqualTo(100);
+  }
+
+  /** At 20 a second. It also demands that no event waits for much more than 200 ms. */
+  private int writesForHundredPosts(Listener listener) {
+    long first = listener.last;
+    Set<Long> lastEvents = new HashSet<>();
+    for (int posts = 1; posts <= 100; posts++) {
+      post(1, "hello");
+      node.loop.runFor(50);
+      lastEvents.add(listener.last);
+      assertThat(listener.last - first).isGreaterThanOrEqualTo(posts - 4);
+    }
+    node.loop.runFor(200);
+    assertThat(crowd).allMatch(each -> each.last == first + 100);
+    return lastEvents.size();
   }
 
   private void join(OptionalLong after) {
