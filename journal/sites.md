@@ -42,7 +42,7 @@ A route between regions that becomes longer for good is still not noticed. Takin
 
 ## Gateways
 
-These are not built. The design that follows from the flat calls is this.
+[What was built](gateways.md) differs from this first design, in which the gateway was a router.
 
 1. **A gateway is an edge of the site's nearest region,** chosen by a rendezvous hash of the site's name, with the second choice as its standby. The map already says which region that is.
 2. **The site sends its `Call`s there unchanged,** in one envelope for each pass. The gateway makes a `RoutedCall` of each, with the same `CallBody`, key and time left. So hints, lookups, redirects and limits are today's, and the arguments are never read.

@@ -22,9 +22,9 @@ final class Bundler {
   static final int FULL_BYTES = 64 << 10;
 
   /** A site has few calls in a millisecond. journal/gateways.md has the other beats' figures. */
-  private static final Beat WITH_SITES = Beat.atMost(Long.getLong("gate.site", 1 << 21));
+  private static final Beat WITH_SITES = Beat.atMost(1 << 21);
 
-  private static final Beat TO_HOSTS = Beat.atMost(Long.getLong("gate.host", 1 << 20));
+  private static final Beat TO_HOSTS = Beat.atMost(1 << 20);
 
   private final Loop loop;
   private final Outbox outbox;

@@ -162,7 +162,7 @@ class GatewaysTest {
     sent.clear();
     marks = 987_654_320;
 
-    write(network.nodes.get("c-edge"), "tape/x", "");
+    write(cluster.edges.getLast(), "tape/x", "");
     world.runFor(100);
 
     assertThat(sockets).allMatch(socket -> socket.position == 1);

@@ -129,7 +129,7 @@ final class Ways {
     String place = context.self().getRegion();
     nearest = layout.regionServing(place);
     candidates.clear();
-    if (!nearest.equals(place) && !Boolean.getBoolean("gate.off")) {
+    if (!nearest.equals(place)) {
       for (String region : layout.regions()) {
         List<String> gateways = GatewayChoice.in(region, context.self().getId(), layout);
         candidates.put(region, gateways.stream().map(this::wayThrough).toList());

@@ -45,6 +45,10 @@ public final class Subscriptions {
   /** One subscription, from its start to its end. */
   public static final class State {
     private final RoomOwner activation;
+
+    /** With the gateway through which it began. */
+    private final Address edge;
+
     private long lastCall;
     private long lastMessage;
     private boolean refusesCalls;
@@ -53,7 +57,8 @@ public final class Subscriptions {
     /** What its last report has left the host holding. */
     private long presenceBytes;
 
-    private State(RoomOwner activation) {
+    private State(RoomOwner activation, Address edge) {
+      this.edge = edge;
       this.activation = activation;
     }
 
@@ -82,11 +87,11 @@ public final class Subscriptions {
     remove(new Id(edge, call.getSubscribe().getReplaces()));
     var id = new Id(edge, call.getId());
     remove(id);
-    if (!quotas.hasRoomFor(id.edge().node(), OVERHEAD_BYTES)) {
+    if (!quotas.hasRoomFor(id.edge(), OVERHEAD_BYTES)) {
       return false;
     }
-    quotas.charge(id.edge().node(), OVERHEAD_BYTES);
-    all.put(id, new State(activation));
+    quotas.charge(id.edge(), OVERHEAD_BYTES);
+    all.put(id, new State(activation, edge));
     activation.subscribed(id);
     return true;
   }
@@ -97,9 +102,9 @@ public final class Subscriptions {
     if (state == null) {
       return;
     }
-    if (quotas.hasRoomFor(edge.node(), HostPresence.mostBytesAddedBy(report))) {
+    if (quotas.hasRoomFor(state.edge, HostPresence.mostBytesAddedBy(report))) {
       long bytes = state.activation.audience().reported(id, report);
-      quotas.charge(edge.node(), bytes - state.presenceBytes);
+      quotas.charge(state.edge, bytes - state.presenceBytes);
       state.presenceBytes = bytes;
     } else {
       end(id);
@@ -148,10 +153,10 @@ public final class Subscriptions {
     if (state != null) {
       state.hasEnded = true;
       state.activation.unsubscribed(id);
-      quotas.charge(id.edge().node(), -OVERHEAD_BYTES);
+      quotas.charge(state.edge, -OVERHEAD_BYTES);
       long keptBytes = state.presenceBytes;
       if (keptBytes > 0) {
-        loop.after(HostPresence.GRACE_NANOS, () -> quotas.charge(id.edge().node(), -keptBytes));
+        loop.after(HostPresence.GRACE_NANOS, () -> quotas.charge(state.edge, -keptBytes));
       }
     }
   }
