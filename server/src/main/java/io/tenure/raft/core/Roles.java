@@ -84,6 +84,7 @@ final class Roles {
     }
     if (following == null) {
       following = new Following(seat, sender);
+      preVotes = null;
     }
     return true;
   }
