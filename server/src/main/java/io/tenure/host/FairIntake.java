@@ -33,6 +33,9 @@ final class FairIntake {
   /** Messages between objects should stay in their order, whatever their methods. */
   private static final Key FROM_OBJECTS = new Key(false, -1);
 
+  /** A turn waits for each of these, and keeps its own object and its locks meanwhile. */
+  private static final Key FROM_TURNS = new Key(false, -2);
+
   private record Waiting(Key line, Request request, long sinceNanos) {}
 
   private final Loop loop;
@@ -57,7 +60,7 @@ final class FairIntake {
     Call call = request.call;
     Key key =
         call.hasOrigin()
-            ? FROM_OBJECTS
+            ? (call.getOrigin().hasAge() ? FROM_TURNS : FROM_OBJECTS)
             : new Key(
                 LoadShares.isLimited(request),
                 MethodBuckets.of(call.getObject(), call.getMethod()));

@@ -14,6 +14,7 @@ import io.tenure.host.object.HostContext;
 import io.tenure.host.object.Request;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.shard.ShardClient;
+import io.tenure.runtime.Turns;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.Reply;
@@ -41,6 +42,9 @@ final class HostAdmission {
   /** But if it is this many times as late, then calls queue for it, however few it serves. */
   private static final int SLOW_LOOP_TOLERANCE = 5;
 
+  /** Calls that wait longer for a cold loop would have no time left for their turns. */
+  private static final long LONGEST_COLD_DELAY_NANOS = MILLISECONDS.toNanos(7000);
+
   static final String TOO_MANY_CALLS = "the object's host has too many calls waiting";
 
   private record ClockId(String node, int id) {}
@@ -50,6 +54,7 @@ final class HostAdmission {
 
   private final Context context;
   private final Subscriptions subscriptions;
+  private final Turns turns;
   private final OverloadDetector overload;
   private final Map<ClockId, Deadline.SenderClock> edgeClocks = new HashMap<>();
   private final Counter refusals;
@@ -79,6 +84,7 @@ final class HostAdmission {
 
     this.subscriptions = shared.subscriptions();
     this.context = shared.context();
+    this.turns = shared.turns();
     this.overload = shared.overload();
     this.limiter = shared.buffers().calls().newLoopLimiter(MAX_CALLS);
     this.pauses = new PauseDetector(context.nanoTime());
@@ -103,7 +109,10 @@ final class HostAdmission {
     commitDelayNanos.clear();
     shards.forEach((id, it) -> commitDelayNanos.put(id, it.commitDelayNanos() / COMMIT_TOLERANCE));
     worstDelayNanos = commitDelayNanos.values().stream().reduce(lagNanos, Math::max);
-    overload.observe(mailboxLength.getAsInt() + limiter.calls(), worstDelayNanos, nowNanos);
+    // Refusing would leave it to luck which calls are served, and some would have none.
+    boolean willSpeedUp = turns.isCold() && worstDelayNanos < LONGEST_COLD_DELAY_NANOS;
+    int calls = mailboxLength.getAsInt() + limiter.calls();
+    overload.observe(calls, worstDelayNanos, willSpeedUp, nowNanos);
   }
 
   private int pressureOn(Call call) {

@@ -158,6 +158,10 @@ final class HostRole {
         .or(() -> running.stream().flatMap(it -> it.host().obstacle().stream()).findFirst());
   }
 
+  List<HostLoop> loops() {
+    return running.stream().map(Running::loop).toList();
+  }
+
   void watchWarmUp(BooleanSupplier isCold) {
     running.forEach(it -> it.loop().execute(() -> it.host().watchWarmUp(isCold)));
   }

@@ -45,6 +45,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -192,7 +193,8 @@ final class Node implements NodeControls {
       returningLoad =
           Optional.of(wiring.start(address, NettyLoop.of(sockets.links), ReturningLoad::new));
     }
-    warmUp.start(() -> areReplicasStarting() && !WarmUp.hasCoresToSpare(), this::callsSoFar);
+    warmUp.start(
+        () -> areReplicasStarting() && !WarmUp.hasCoresToSpare(), this::callsSoFar, servingLoops());
     log.info("{} runs in region {} as {}", options.id, options.region, wiring.self.getRolesList());
     // A removed edge may still have clients. A twin must not say another word.
     return refusal
@@ -254,6 +256,13 @@ final class Node implements NodeControls {
 
   private boolean areReplicasStarting() {
     return replicas.isPresent() && wiring.layout().canServe() && catchUp.isCatchingUp();
+  }
+
+  private List<Executor> servingLoops() {
+    List<Executor> loops = new ArrayList<>();
+    sockets.http.forEach(loops::add);
+    host.ifPresent(role -> loops.addAll(role.loops()));
+    return loops;
   }
 
   private double callsSoFar() {

@@ -3,7 +3,11 @@ package io.tenure.node;
 import io.tenure.loop.CpuLoad;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
@@ -19,7 +23,8 @@ import org.slf4j.LoggerFactory;
  * cluster in which every node is cold still serves.
  *
  * <p>The first rounds gain most, and the node is cold only during those. It plays the rest while it
- * has nothing better to do. Real calls warm it as well, so they end the rehearsal.
+ * has nothing better to do. Real calls warm it as well, so they end the rehearsal, and no round
+ * begins while they are kept waiting.
  */
 final class WarmUp {
   private static final Logger log = LoggerFactory.getLogger(WarmUp.class);
@@ -39,6 +44,11 @@ final class WarmUp {
   private static final int CORES_FOR_BOTH = 4;
 
   private static final Duration POLL = Duration.ofMillis(50);
+
+  /** A loop that takes longer to get to a task needs the cores for itself. */
+  private static final Duration PROMPT = Duration.ofMillis(20);
+
+  private static final Duration PAUSE = Duration.ofMillis(500);
 
   private final long startedNanos = System.nanoTime();
   private volatile boolean isCold;
@@ -68,10 +78,15 @@ final class WarmUp {
    *
    * @param doReplicasNeedCores the node's replicas get the cores first, so that they vote no later
    * @param realCalls how many calls of real clients the node has had
+   * @param realLoops those that serve these calls
    */
-  void start(BooleanSupplier doReplicasNeedCores, DoubleSupplier realCalls) {
+  void start(
+      BooleanSupplier doReplicasNeedCores, DoubleSupplier realCalls, List<Executor> realLoops) {
     if (isCold) {
-      Thread.ofPlatform().name("warm-up").daemon().start(() -> run(doReplicasNeedCores, realCalls));
+      Thread.ofPlatform()
+          .name("warm-up")
+          .daemon()
+          .start(() -> run(doReplicasNeedCores, realCalls, realLoops));
     }
   }
 
@@ -81,18 +96,29 @@ final class WarmUp {
         && CpuLoad.current() != CpuLoad.FULL;
   }
 
-  private void run(BooleanSupplier doReplicasNeedCores, DoubleSupplier realCalls) {
+  private static boolean arePrompt(List<Executor> loops) throws InterruptedException {
+    var unanswered = new CountDownLatch(loops.size());
+    loops.forEach(loop -> loop.execute(unanswered::countDown));
+    return unanswered.await(PROMPT.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private void run(
+      BooleanSupplier doReplicasNeedCores, DoubleSupplier realCalls, List<Executor> realLoops) {
     try {
       long polls = LONGEST_WAIT_FOR_REPLICAS.dividedBy(POLL);
       while (polls-- > 0 && doReplicasNeedCores.getAsBoolean()) {
         Thread.sleep(POLL);
       }
       try (var rehearsal = new Rehearsal()) {
-        for (int rounds = 0;
-            rounds < Rehearsal.ROUNDS && realCalls.getAsDouble() < ENOUGH_REAL_CALLS;
-            rounds++) {
+        int rounds = 0;
+        while (rounds < Rehearsal.ROUNDS && realCalls.getAsDouble() < ENOUGH_REAL_CALLS) {
           isCold = rounds < ROUNDS_WHILE_COLD;
-          rehearsal.playRound();
+          if (realCalls.getAsDouble() == 0 || arePrompt(realLoops)) {
+            rehearsal.playRound();
+            rounds++;
+          } else {
+            Thread.sleep(PAUSE);
+          }
         }
       }
     } catch (IOException

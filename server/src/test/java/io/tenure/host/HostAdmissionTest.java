@@ -14,21 +14,26 @@ import io.tenure.runtime.Turns;
 import io.tenure.wire.Batches;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
+import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Order;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import io.tenure.wire.Subscribe;
+import io.tenure.wire.TurnAge;
 import io.tenure.wire.WakeUp;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HostAdmissionTest {
   private static final long NEW_WORK = 1;
   private static final long RECOVERY = 2;
   private static final int RUNNING_OBJECTS = 1000;
 
+  private static final TurnAge AGE = TurnAge.newBuilder().setSinceMillis(1).build();
   private static final ByteString ADD = ByteString.copyFromUtf8("{\"by\":1}");
   private static final ByteString POST =
       ByteString.copyFromUtf8("{\"text\":\"" + "x".repeat(2000) + "\"}");
@@ -44,6 +49,7 @@ class HostAdmissionTest {
           1L << 30,
           replies::add);
   private boolean refusesTurns;
+  private boolean isCold;
   private int sent;
   private int lost;
   private long passNanos;
@@ -71,6 +77,11 @@ class HostAdmissionTest {
   }
 
   private final class NotingTurns implements Turns {
+    @Override
+    public boolean isCold() {
+      return isCold;
+    }
+
     @Override
     public void run(TurnTask task) {
       tickets.add(task.ticket());
@@ -186,6 +197,34 @@ class HostAdmissionTest {
     offer(8000, /* newWork= */ 10, /* recovery= */ 0);
 
     assertThat(replies.getLast().getHostPressure()).isGreaterThan(2 * ON_TARGET);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 3, 1, false", "false, 3, 1, true", "true, 8, 1, true", "true, 3, 10, true"})
+  void aLoopIsSecondsLate_edgesHoldBack_unlessItIsColdAndCanStillServeAllInTime(
+      boolean isLoopCold, int lagSeconds, int callsPerTick, boolean holdBack) {
+    isCold = isLoopCold;
+    passNanos = Duration.ofMillis(3000).toNanos();
+    host.mailboxLag = Duration.ofSeconds(lagSeconds);
+    offer(12_000, callsPerTick, /* recovery= */ 0);
+
+    assertThat(replies.stream().anyMatch(it -> it.getHostPressure() > 0)).isEqualTo(holdBack);
+  }
+
+  @Test
+  void aFloodOfMessagesCrowdsTheLoop_aCallThatATurnWaitsForDoesNotWaitBehindThem() {
+    passNanos = Duration.ofMillis(40).toNanos();
+    host.mailboxLag = Duration.ofMillis(200);
+    loop.runFor(500);
+    ObjectOrigin.Builder origin = ObjectOrigin.newBuilder().setObject("counter/caller");
+    for (int i = 0; i <= 5000; i++) {
+      Call.Builder call = call("counter/" + i, "add").setArguments(ADD).setId(i);
+      host.take(call.setOrigin(i < 5000 ? origin : origin.setAge(AGE)).build());
+    }
+
+    loop.runFor(500);
+
+    assertThat(replies).map(Reply::getId).contains(5000L).hasSizeLessThan(2500);
   }
 
   @Test

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -36,7 +39,7 @@ class RehearsalTest {
     var realCalls = new AtomicInteger();
     var warmUp = new WarmUp(/* isWanted= */ true);
 
-    warmUp.start(areReplicasStarting::get, realCalls::get);
+    warmUp.start(areReplicasStarting::get, realCalls::get, List.of());
     await().during(Duration.ofMillis(300)).until(() -> !isRehearsing());
     assertThat(warmUp.isCold()).isTrue();
 
@@ -47,8 +50,35 @@ class RehearsalTest {
   }
 
   @Test
+  void realCallsAreKeptWaiting_noRoundIsPlayedUntilTheirLoopIsPromptAgain() {
+    var isLate = new AtomicBoolean(true);
+    var realCalls = new AtomicInteger(1);
+    Executor loop =
+        task -> {
+          if (!isLate.get()) {
+            task.run();
+          }
+        };
+    var warmUp = new WarmUp(/* isWanted= */ true);
+
+    warmUp.start(() -> false, realCalls::get, List.of(loop));
+    await().during(Duration.ofSeconds(2)).until(() -> !isPlaying());
+
+    isLate.set(false);
+    await().until(RehearsalTest::isPlaying);
+    realCalls.set(10_000);
+    await().until(() -> !isRehearsing() && !warmUp.isCold());
+  }
+
+  @Test
   void warmUpIsTurnedOff_theNodeIsNeverCold() {
     assertThat(new WarmUp(/* isWanted= */ false).isCold()).isFalse();
+  }
+
+  private static boolean isPlaying() {
+    return Thread.getAllStackTraces().values().stream()
+        .flatMap(Stream::of)
+        .anyMatch(frame -> frame.getMethodName().equals("playRound"));
   }
 
   private static boolean isRehearsing() {

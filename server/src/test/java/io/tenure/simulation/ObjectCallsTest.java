@@ -126,6 +126,21 @@ class ObjectCallsTest {
   }
 
   @Test
+  void aClientRepeatsACallWhoseCalleeIsDown_anotherMethodWaitsForOnlyOneAttempt() {
+    bench.call("dialer/far", "add", Map.of("by", 0));
+    bench.call(A, "add", Map.of("by", 0));
+    loseAnswersToObjects();
+    for (int i = 0; i < 3; i++) {
+      bench.send(A, "addOnce", Map.of("to", "far", "by", 5), "key", _ -> {});
+      world.runFor(400);
+    }
+    long startMillis = bench.nowMillis();
+
+    assertThat(bench.await(A, "add", Map.of("by", 1), "").value().toStringUtf8()).isEqualTo("1");
+    assertThat(bench.nowMillis() - startMillis).isLessThan(5000);
+  }
+
+  @Test
   void retryOfATimedOutCallCrossesAnother_bothSucceed() {
     bench.call("dialer/b", "add", Map.of("by", 0));
     loseAnswersToObjects();

@@ -1,5 +1,7 @@
 package io.tenure.host.object;
 
+import static java.util.Comparator.comparingLong;
+
 import io.tenure.host.calls.CallingTurn;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.turn.Turn;
@@ -10,6 +12,7 @@ import io.tenure.wire.Methods;
 import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
+import java.util.function.Predicate;
 
 /**
  * The part of a {@link TurnRunner}'s work that involves other objects: turns that call them, steps
@@ -160,6 +163,19 @@ final class CallOuts {
       runner.woundWait().giveUpHopelessCalls(tenancy.nanoTime());
       var _ = new Expiry(runner).dropExpired();
     }
+  }
+
+  /**
+   * The first call has waited for another object in vain. Its client's retries are queued behind
+   * it, and each would probably keep the object for as long again. A socket's keep their order.
+   */
+  void letOtherMethodsPass(Request failed) {
+    Predicate<Request> isAlike =
+        it ->
+            it.work instanceof Work.Invoke
+                && !it.call.hasOrder()
+                && it.call.getMethod().equals(failed.call.getMethod());
+    waiting.demote(isAlike, comparingLong(Request::queuedNanos), /* keepsFirst= */ true);
   }
 
   /** Returns false if no callee has to be heard before the run is committed. */

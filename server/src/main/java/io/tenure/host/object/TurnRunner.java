@@ -488,6 +488,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       // Its plain calls stay done, so nobody may be told that it had no effect.
       reply.setStatus(Status.CALLEE_TIMED_OUT);
     }
+    if (!isFinal && request.calls() != null) {
+      callOuts().letOtherMethodsPass(request);
+    }
     request.work.record(request, activation, turn, outcome, reply);
     if (request.calls() != null) {
       CallOuts.record(request.calls(), turn, outcome, reply);

@@ -6,8 +6,6 @@ import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnTask;
 import io.tenure.runtime.Turns;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -30,7 +28,7 @@ public final class HostLoop extends CarriedLoop implements Turns {
   /** Slow turns that take a twentieth of a thread's time are then enough to split it. */
   private static final int WEIGHT_OF_SLOW_TURNS = 16;
 
-  private final Slices slices = new Slices(this);
+  private final Rows rows = new Rows(this, this::executeNext, new RowRunner());
   private final SlowTurns slowTurns = new SlowTurns();
   private final Watchdog watchdog;
   private final SideLanes lanes;
@@ -39,14 +37,6 @@ public final class HostLoop extends CarriedLoop implements Turns {
 
   /** The turn on the loop's thread. Whoever takes it out of here carries the loop on. */
   private final AtomicReference<TurnExecution> inline = new AtomicReference<>();
-
-  /** Turns that wait for the loop. The first {@link #leftInRow} are the row that is running. */
-  private final Queue<TurnExecution> waiting = new ArrayDeque<>();
-
-  private final Runnable beginRow = this::beginRow;
-  private final Runnable continueRow = this::continueRow;
-  private int leftInRow;
-  private boolean isRowAskedFor;
 
   /** Tells the watchdog once for many turns that it must not sleep. */
   private volatile boolean isRunningTurns;
@@ -80,7 +70,7 @@ public final class HostLoop extends CarriedLoop implements Turns {
     super(pool);
     watchdog = new Watchdog(watchdogThread, turnLimit, new Watched());
     var sideThreads = new SideThreads(name + "-side", watchdog, this::endedAside);
-    lanes = new SideLanes(this, limits, sideThreads::run, this::addToRow);
+    lanes = new SideLanes(this, limits, sideThreads::run, rows::add);
     watchdog.start();
     start(/* sockets= */ null);
   }
@@ -93,7 +83,7 @@ public final class HostLoop extends CarriedLoop implements Turns {
     } else if (isFinishing && sequel == null) {
       sequel = new TurnExecution(task);
     } else {
-      addToRow(new TurnExecution(task));
+      rows.add(new TurnExecution(task));
     }
   }
 
@@ -127,61 +117,9 @@ public final class HostLoop extends CarriedLoop implements Turns {
     closeWithin(CLOSE_PATIENCE.toNanos());
   }
 
-  private void addToRow(TurnExecution turn) {
-    waiting.add(turn);
-    if (!isRowAskedFor) {
-      isRowAskedFor = true;
-      execute(beginRow);
-    }
-  }
-
-  private void beginRow() {
-    isRowAskedFor = false;
-    leftInRow = waiting.size();
-    continueRow();
-  }
-
-  /** A long row lets the loop's timers in now and then, but none of the tasks behind it. */
-  private void continueRow() {
-    beginTurns();
-    long beganNanos = nanoTime();
-    long nowNanos = beganNanos;
-    while (leftInRow > 0 && nowNanos - beganNanos < Slices.SHORTEST_NANOS) {
-      leftInRow--;
-      nowNanos = runSlice(waiting.remove(), Slices.SHORTEST_NANOS, nowNanos);
-    }
-    isRunningTurns = false;
-    if (leftInRow > 0) {
-      executeNext(continueRow);
-    }
-  }
-
   private void beginTurns() {
     isRunningTurns = true;
     watchdog.wake();
-  }
-
-  /** Runs one object's turns for about so long at most. Returns the time at the end. */
-  private long runSlice(TurnExecution first, long lengthNanos, long beganNanos) {
-    TurnExecution next = first;
-    long nowNanos = beganNanos;
-    do {
-      next = lanes.divert(next) || costly.defer(next) ? null : runHere(next, nowNanos);
-      nowNanos = nanoTime();
-    } while (next != null && nowNanos - beganNanos < lengthNanos);
-    if (next != null) {
-      askForSlice(next);
-    }
-    return nowNanos;
-  }
-
-  private void askForSlice(TurnExecution turn) {
-    slices.askForAnother(
-        lengthNanos -> {
-          beginTurns();
-          runSlice(turn, lengthNanos, nanoTime());
-          isRunningTurns = false;
-        });
   }
 
   private void runDeferred(TurnExecution turn) {
@@ -193,7 +131,7 @@ public final class HostLoop extends CarriedLoop implements Turns {
   /** A turn that has a queue of its own to wait in need not wait for the loop's tasks first. */
   private void queue(TurnExecution turn) {
     if (turn != null && !lanes.divert(turn) && !costly.defer(turn)) {
-      addToRow(turn);
+      rows.add(turn);
     }
   }
 
@@ -250,8 +188,31 @@ public final class HostLoop extends CarriedLoop implements Turns {
     }
     lanes.adopt(turn, stalled);
     costly.resume();
-    if (leftInRow > 0) {
-      executeNext(continueRow);
+    rows.resume();
+  }
+
+  private final class RowRunner implements Rows.Runner {
+    @Override
+    public void setRunning(boolean isRunning) {
+      if (isRunning) {
+        beginTurns();
+      } else {
+        isRunningTurns = false;
+      }
+    }
+
+    @Override
+    public long runSlice(TurnExecution first, long beganNanos) {
+      TurnExecution next = first;
+      long nowNanos = beganNanos;
+      do {
+        next = lanes.divert(next) || costly.defer(next) ? null : runHere(next, nowNanos);
+        nowNanos = nanoTime();
+      } while (next != null && nowNanos - beganNanos < Rows.SLICE_NANOS);
+      if (next != null) {
+        rows.addLeftOver(next);
+      }
+      return nowNanos;
     }
   }
 

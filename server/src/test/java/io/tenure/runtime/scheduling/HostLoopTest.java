@@ -172,9 +172,9 @@ class HostLoopTest {
     Supplier<Outcome> slow =
         () -> {
           long startNanos = loop.nanoTime();
-          // A pause of the machine makes a long pass, and the next slice is a quarter of that.
+          // A pause of the machine makes a long pass, and the object is owed as much time again.
           if (lastEndNanos.get() != Long.MIN_VALUE) {
-            earnedTurns.addAndGet((startNanos - lastEndNanos.get()) / 4 / 300_000);
+            earnedTurns.addAndGet((startNanos - lastEndNanos.get()) / Rows.SLICE_NANOS);
           }
           while (loop.nanoTime() - startNanos < 300_000) {
             Thread.onSpinWait();
