@@ -38,9 +38,11 @@ Once busy objects were served, what remained were transactions. A call of a turn
 | Change | What it gains by itself |
 |---|---|
 | On a late loop, calls that have had to wait get half of the time, oldest first (`Rows`). It replaces `Slices` | In `RowsTest`, with turns of 1 ms and passes of 500 ms, a queue of 100 is gone within one pass |
-| The rehearsal pauses while a serving loop is 20 ms late | Up to a fifth of two cores, by the profile above |
+| A costly method's lines give every other turn to the oldest call. On a cold host every TypeScript method is costly | A busy object gets 100 turns a second beside 100 others, where it got 2, in `CostlyMethodsTest` |
+| On full cores, Node processes start one at a time | After a deploy, a host had started ten within 2 s, for the migrations that waited. They took over half of its region's two cores for 4 s |
+| Once there are real calls, the rehearsal pauses while a serving loop is 20 ms late, and its later rounds also while the cores are full | Up to a fifth of two cores, by the profile above |
 | A cold loop with under 2,500 calls reports no pressure until it is 7 s late | On the three cores, no call was refused, against up to 450 a second. Refusals are by luck, and one write had been refused 15 times |
 | Calls that a turn waits for have their own line in the intake | Such a call passes 5,000 messages, in `HostAdmissionTest` |
 | After a turn's time-out, its method's calls go behind the object's others | Another call waits for one attempt, and not for all three, in `ObjectCallsTest` |
 
-The first three were not timed apart on real nodes.
+They were not timed apart on real nodes.

@@ -113,7 +113,8 @@ final class WarmUp {
         int rounds = 0;
         while (rounds < Rehearsal.ROUNDS && realCalls.getAsDouble() < ENOUGH_REAL_CALLS) {
           isCold = rounds < ROUNDS_WHILE_COLD;
-          if (realCalls.getAsDouble() == 0 || arePrompt(realLoops)) {
+          boolean mayTakeCores = isCold() || CpuLoad.current() != CpuLoad.FULL;
+          if (realCalls.getAsDouble() == 0 || (mayTakeCores && arePrompt(realLoops))) {
             rehearsal.playRound();
             rounds++;
           } else {

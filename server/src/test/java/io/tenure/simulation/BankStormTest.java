@@ -50,7 +50,7 @@ class BankStormTest {
   /** Expected to fail: see journal/bugs/call-between-busy-objects-times-out.md. */
   @Test
   void withoutAnyFault_noCallTimesOut_expectedToFail() {
-    assertThatCode(() -> BankStorm.runExpectingTimeouts(540, List.of("t70")))
+    assertThatCode(() -> BankStorm.runExpectingTimeouts(1355, List.of("t20", "t22")))
         .doesNotThrowAnyException();
   }
 }

@@ -4,9 +4,7 @@ import io.tenure.flow.OverloadDetector;
 import io.tenure.runtime.Ticket;
 import io.tenure.runtime.Turns;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +15,9 @@ import java.util.Map;
  *
  * <p>Objects with the same {@link Ticket#habit habit} share a line, and the lines get equal shares
  * of time (start-time fair queueing). The objects of a flood are alike, so they wait behind each
- * other, and an object that is cheaper, or that is called in another rhythm, passes them.
+ * other, and an object that is cheaper, or that is called in another rhythm, passes them. Within a
+ * line every other turn is that of the oldest call, or a busy object would serve no more calls than
+ * one that is seldom called.
  *
  * <p>While the queue is overloaded, calls that have waited too long are refused. They are not
  * refused on arrival: waiting costs nothing, and keeps a crowd from coming back at once.
@@ -27,8 +27,9 @@ final class MethodQueue {
   private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(4).toNanos();
 
   private static final class Line {
-    final Deque<TurnExecution> turns = new ArrayDeque<>();
+    final WaitingTurns turns = new WaitingTurns();
     long usedNanos;
+    boolean isOldestNext;
   }
 
   /** An empty line is kept, or a busy object could shed its debt between two turns. */
@@ -72,7 +73,9 @@ final class MethodQueue {
     // A long turn is charged only at its end, and its line must not take every thread until then.
     next.usedNanos += CostlyMethods.CHEAP_NANOS;
     detector.served();
-    return takeFirst(next);
+    WaitingTurns.Place place = next.isOldestNext ? next.turns.oldest() : next.turns.first();
+    next.isOldestNext = !next.isOldestNext;
+    return take(next, place);
   }
 
   void charge(TurnExecution turn, long ranNanos) {
@@ -86,8 +89,8 @@ final class MethodQueue {
     }
     List<TurnExecution> overdue = new ArrayList<>();
     for (Line line : lines.values()) {
-      while (!line.turns.isEmpty() && isOverdue(line.turns.element(), nowNanos)) {
-        overdue.add(takeFirst(line));
+      while (!line.turns.isEmpty() && isOverdue(line.turns.first().turn(), nowNanos)) {
+        overdue.add(take(line, line.turns.first()));
       }
     }
     overdue.forEach(turn -> turn.finish(Turns.REFUSED, 0, nowNanos));
@@ -105,7 +108,7 @@ final class MethodQueue {
   private long delayNanos(long nowNanos) {
     long longestNanos = 0;
     for (Line line : lines.values()) {
-      TurnExecution first = line.turns.peek();
+      TurnExecution first = line.turns.isEmpty() ? null : line.turns.first().turn();
       if (first != null && first.ticket().mayBeRefused() && isHeldUp(first, nowNanos)) {
         longestNanos = Math.max(longestNanos, nowNanos - first.ticket().sinceNanos());
       }
@@ -113,8 +116,8 @@ final class MethodQueue {
     return longestNanos;
   }
 
-  private TurnExecution takeFirst(Line line) {
-    TurnExecution turn = line.turns.remove();
+  private TurnExecution take(Line line, WaitingTurns.Place place) {
+    TurnExecution turn = line.turns.take(place);
     calls -= turn.ticket().calls();
     return turn;
   }

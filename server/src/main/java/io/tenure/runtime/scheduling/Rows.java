@@ -3,12 +3,7 @@ package io.tenure.runtime.scheduling;
 import io.tenure.loop.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Comparator;
-import java.util.LinkedHashSet;
-import java.util.NavigableSet;
 import java.util.Queue;
-import java.util.SequencedSet;
-import java.util.TreeSet;
 import java.util.concurrent.Executor;
 
 /**
@@ -42,8 +37,6 @@ final class Rows {
     long runSlice(TurnExecution first, long beganNanos);
   }
 
-  private record Old(TurnExecution turn, long sinceNanos, long number) {}
-
   private final Loop loop;
   private final Executor next;
   private final Runner runner;
@@ -53,14 +46,10 @@ final class Rows {
   /** The first {@link #freshInRow} belong to the row that is running. */
   private final Queue<TurnExecution> fresh = new ArrayDeque<>();
 
-  /** These two have the same turns. Those below {@link #firstOldAfterRow} belong to the row. */
-  private final SequencedSet<Old> old = new LinkedHashSet<>();
-
-  private final NavigableSet<Old> oldByAge =
-      new TreeSet<>(Comparator.comparingLong(Old::sinceNanos).thenComparingLong(Old::number));
+  /** Those below {@link #firstOldAfterRow} belong to it too. */
+  private final WaitingTurns old = new WaitingTurns();
 
   private int freshInRow;
-  private long nextNumber;
   private long firstOldAfterRow;
   private boolean isAskedFor;
   private long askedNanos;
@@ -95,9 +84,7 @@ final class Rows {
     if (old.isEmpty()) {
       creditedNanos = loop.nanoTime();
     }
-    var entry = new Old(turn, turn.ticket().sinceNanos(), nextNumber++);
-    old.add(entry);
-    oldByAge.add(entry);
+    old.addLast(turn);
     askForRow();
   }
 
@@ -120,7 +107,7 @@ final class Rows {
     isAskedFor = false;
     rowAskedNanos = askedNanos;
     freshInRow = fresh.size();
-    firstOldAfterRow = nextNumber;
+    firstOldAfterRow = old.nextNumber();
     continueRow();
   }
 
@@ -135,14 +122,14 @@ final class Rows {
       creditedNanos = nowNanos;
     }
     if (isOldestOwed()) {
-      nowNanos = runOld(oldByAge.getFirst(), nowNanos);
+      nowNanos = runOld(old.oldest(), nowNanos);
     } else if (freshInRow > 0) {
       do {
         freshInRow--;
         nowNanos = runner.runSlice(fresh.remove(), nowNanos);
       } while (freshInRow > 0 && nowNanos - beganNanos < SLICE_NANOS);
     } else if (hasOldInRow()) {
-      nowNanos = runOld(old.getFirst(), nowNanos);
+      nowNanos = runOld(old.first(), nowNanos);
     }
     runner.setRunning(false);
     isLate = nowNanos - rowAskedNanos > LATE_NANOS;
@@ -150,11 +137,9 @@ final class Rows {
   }
 
   /** The oldest call's slices earn it no further time. */
-  private long runOld(Old entry, long beganNanos) {
-    boolean isOldest = entry.equals(oldByAge.getFirst());
-    old.remove(entry);
-    oldByAge.remove(entry);
-    long endedNanos = runner.runSlice(entry.turn, beganNanos);
+  private long runOld(WaitingTurns.Place place, long beganNanos) {
+    boolean isOldest = place.equals(old.oldest());
+    long endedNanos = runner.runSlice(old.take(place), beganNanos);
     if (isOldest) {
       creditNanos = Math.max(0, creditNanos - (endedNanos - beganNanos));
       creditedNanos = endedNanos;
@@ -168,7 +153,7 @@ final class Rows {
   }
 
   private boolean hasOldInRow() {
-    return !old.isEmpty() && old.getFirst().number < firstOldAfterRow;
+    return !old.isEmpty() && old.first().number() < firstOldAfterRow;
   }
 
   private boolean isOldestOwed() {

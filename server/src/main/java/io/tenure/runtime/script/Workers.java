@@ -1,5 +1,6 @@
 package io.tenure.runtime.script;
 
+import io.tenure.loop.CpuLoad;
 import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.scheduling.TurnThread;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +52,7 @@ final class Workers {
   }
 
   private final NodeProgram program;
+  private final Supplier<CpuLoad> cpuLoad;
 
   /** The first has run the latest turn, and so has the warmest caches. */
   private final ArrayDeque<Worker> idle = new ArrayDeque<>();
@@ -62,7 +65,12 @@ final class Workers {
   private boolean isTrimDue;
 
   Workers(NodeProgram program) {
+    this(program, CpuLoad::current);
+  }
+
+  Workers(NodeProgram program, Supplier<CpuLoad> cpuLoad) {
     this.program = program;
+    this.cpuLoad = cpuLoad;
   }
 
   void startFirst() {
@@ -179,8 +187,15 @@ final class Workers {
     return mustLeaveIt ? null : idle.pollFirst();
   }
 
+  /**
+   * A start takes about 300 ms of CPU. On full cores that makes further turns slow, and each of
+   * those would ask for a process of its own. See journal/late-hosts.md.
+   */
   private void startSpares(int spares) {
-    while (idle.size() + starting < waiting + spares && busy + idle.size() + starting < MOST) {
+    int mostStarting = cpuLoad.get() == CpuLoad.FULL ? 1 : MOST;
+    while (starting < mostStarting
+        && idle.size() + starting < waiting + spares
+        && busy + idle.size() + starting < MOST) {
       starting++;
       STARTER.execute(() -> Thread.ofPlatform().name("node-start").daemon().start(this::startOne));
     }

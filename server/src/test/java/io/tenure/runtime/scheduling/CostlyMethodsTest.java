@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,6 +122,32 @@ class CostlyMethodsTest {
     loop.runFor(10_000);
 
     assertThat(served).isBetween(900, 1100);
+  }
+
+  @Test
+  void aBusyObjectHasTheOldestCallsOfItsLine_itGetsEveryOtherTurnThere() {
+    Ticket old = ticket(FLOOD_HABIT, true);
+    loop.runFor(1);
+    flood(100, /* mayBeRefused= */ true);
+    loop.runFor(1000);
+    int servedBefore = served;
+    var turns = new AtomicInteger();
+    serveQueue(old, turns);
+    loop.runFor(2000);
+
+    assertThat(turns.get()).isBetween(180, 220);
+    assertThat(served - servedBefore).isBetween(180, 220);
+  }
+
+  private void serveQueue(Ticket ticket, AtomicInteger turns) {
+    submit(
+        "flooded",
+        ticket,
+        5,
+        _ -> {
+          turns.incrementAndGet();
+          serveQueue(ticket, turns);
+        });
   }
 
   @Test

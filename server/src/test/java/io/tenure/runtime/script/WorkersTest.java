@@ -3,14 +3,17 @@ package io.tenure.runtime.script;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tenure.loop.CpuLoad;
 import io.tenure.runtime.OwnJvm;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
@@ -22,6 +25,14 @@ class WorkersTest {
       { rmdir "$0.1" || rmdir "$0.2"; } 2>/dev/null || exit
       printf '\\0\\0\\0\\15\\0\\0\\0\\11\\0\\0\\0\\5ready' >&4
       exec cat <&3 >/dev/null
+      """;
+
+  /** It is still starting when a turn has waited for as long as it may. */
+  private static final String SLOW_PROGRAM =
+      """
+      #!/bin/sh
+      echo >>"$0.starts"
+      exec sleep 5
       """;
 
   static final class Stopping {
@@ -39,6 +50,23 @@ class WorkersTest {
   @Test
   void noDescriptorIsFree_aWorkerCanStillBeKilled(@TempDir Path folder) throws IOException {
     assertThat(OwnJvm.outputOf(Stopping.class, folder)).contains("its death: KILLED");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FULL, 1", "MODERATE, 7"})
+  void sixTurnsWaitForAProcess_onFullCoresOnlyOneStartsAtATime(
+      CpuLoad load, int starts, @TempDir Path folder) throws Exception {
+    Path program = Files.writeString(folder.resolve("node"), SLOW_PROGRAM);
+    assertThat(program.toFile().setExecutable(true)).isTrue();
+    var workers = new Workers(new NodeProgram(program.toString(), ByteString.EMPTY), () -> load);
+
+    try (var turns = Executors.newFixedThreadPool(6)) {
+      for (int i = 0; i < 6; i++) {
+        turns.execute(() -> workers.take("tally.add", null));
+      }
+    }
+
+    assertThat(Files.readAllLines(folder.resolve("node.starts"))).hasSize(starts);
   }
 
   @ParameterizedTest
