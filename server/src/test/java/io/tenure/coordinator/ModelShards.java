@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,6 +44,7 @@ final class ModelShards {
   final Map<String, Double> hotObjects = new TreeMap<>();
 
   BooleanSupplier aborts = () -> false;
+  IntPredicate isSilent = _ -> false;
   int partsMoved;
 
   private final Map<Integer, ShareTable> tables = new HashMap<>();
@@ -132,7 +134,7 @@ final class ModelShards {
     report.setMapVersion(layout.map().getVersion());
     for (Report.Led.Builder led : report.getLedBuilderList()) {
       int shard = led.getGroup();
-      if (layout.isShard(shard)) {
+      if (layout.isShard(shard) && !isSilent.test(shard)) {
         ShareReport.Builder shares =
             led.getSharesBuilder()
                 .setRevision(tableOf(shard).getRevision())

@@ -197,6 +197,34 @@ class SharePlannerTest {
   }
 
   @Test
+  void someShardAlwaysHasABurst_butNoneForLong_nothingMoves() {
+    found(4);
+    for (int burst = 0; burst < 60; burst++) {
+      int busy = inA().get(burst % inA().size()).getId();
+      shards.calls = part -> part.home() == busy ? 10 : 4;
+      fleet.run(10);
+    }
+
+    assertThat(shards.partsMoved).isZero();
+  }
+
+  @Test
+  void aBurstComesJustAfterAShardHasLongHadNoLeader_nothingMoves() {
+    found(2);
+    int busy = inA().getFirst().getId();
+    shards.isSilent = shard -> shard == busy;
+    fleet.run(40);
+    shards.calls = part -> part.home() == busy ? 4 : 1;
+    fleet.run(10);
+    shards.isSilent = _ -> false;
+    fleet.run(5);
+    shards.calls = _ -> 1;
+    fleet.run(100);
+
+    assertThat(shards.partsMoved).isZero();
+  }
+
+  @Test
   void storesAreSilentForLong_noShardRetires() {
     found(2);
     fleet.running.remove("a-store-host-1");

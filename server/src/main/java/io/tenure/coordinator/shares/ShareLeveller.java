@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,9 +18,9 @@ import java.util.Set;
  *
  * <p>Both are measured as fractions of the region's mean. A share moves only if that lowers the sum
  * of their squares over all shards, so under a steady load the moves come to an end. Three further
- * rules keep an unsteady load from moving shares to and fro: levelling begins only after a clear
- * difference has lasted, it takes a larger gain to begin than to go on, and a share does not soon
- * return to a shard that it has left.
+ * rules keep an unsteady load from moving shares to and fro: levelling begins only after one and
+ * the same clear difference has been seen to last, it takes a larger gain to begin than to go on,
+ * and a share does not soon return to a shard that it has left.
  *
  * <p>A shard makes one transfer at a time, and reads its whole table for each. So one that has
  * enough for many others does not fill them in turn. It gives up to half of what it has to one of
@@ -54,14 +55,20 @@ final class ShareLeveller {
 
   private record Departure(int shard, int share) {}
 
+  private record Difference(int shard, int measure, boolean isAbove) {}
+
   private final RegionLoads loads;
   private final Map<Departure, Long> departedNanos = new HashMap<>();
-  private long lastLevelNanos;
+
+  /** For each clear difference, the first of the looks in a row that have found it. */
+  private final Map<Difference, Long> seenSinceNanos = new HashMap<>();
+
+  private long lookedNanos;
   private boolean isUnderWay;
 
   ShareLeveller(RegionLoads loads, long nowNanos) {
     this.loads = loads;
-    this.lastLevelNanos = nowNanos;
+    this.lookedNanos = nowNanos;
   }
 
   /** To be called for an operator's transfers too, so that levelling does not undo them at once. */
@@ -75,10 +82,8 @@ final class ShareLeveller {
   Optional<Transfer> next(List<Integer> staying, Set<Integer> free, Layout layout, long nowNanos) {
     departedNanos.values().removeIf(sinceNanos -> nowNanos - sinceNanos > NO_RETURN_NANOS);
     var scales = new Scales(staying);
-    if (scales.isLevel()) {
-      lastLevelNanos = nowNanos;
-    }
-    if (!isUnderWay && !scales.hasNewShard() && nowNanos - lastLevelNanos < LASTING_NANOS) {
+    boolean hasLasted = anyHasLasted(scales.clearDifferences(), nowNanos);
+    if (!isUnderWay && !scales.hasNewShard() && !hasLasted) {
       return Optional.empty();
     }
     List<Integer> candidates = staying.stream().filter(free::contains).toList();
@@ -86,6 +91,19 @@ final class ShareLeveller {
         scales.level(BYTES, candidates, layout).or(() -> scales.level(CALLS, candidates, layout));
     isUnderWay = next.isPresent() || (isUnderWay && candidates.size() < staying.size());
     return next;
+  }
+
+  /**
+   * Among many shards some is nearly always uneven, and nothing is known of the time between looks.
+   */
+  private boolean anyHasLasted(Set<Difference> differences, long nowNanos) {
+    if (nowNanos - lookedNanos > LASTING_NANOS / 2) {
+      seenSinceNanos.clear();
+    }
+    lookedNanos = nowNanos;
+    seenSinceNanos.keySet().retainAll(differences);
+    differences.forEach(it -> seenSinceNanos.putIfAbsent(it, nowNanos));
+    return seenSinceNanos.values().stream().anyMatch(since -> nowNanos - since >= LASTING_NANOS);
   }
 
   /** Each shard's bytes and calls, where 1 is the mean. */
@@ -107,10 +125,17 @@ final class ShareLeveller {
       levels.values().forEach(level -> Arrays.setAll(level, it -> level[it] / means[it]));
     }
 
-    boolean isLevel() {
-      return levels.values().stream()
-          .flatMapToDouble(Arrays::stream)
-          .allMatch(level -> Math.abs(level - 1) <= CLEAR_DIFFERENCE);
+    Set<Difference> clearDifferences() {
+      Set<Difference> differences = new HashSet<>();
+      levels.forEach(
+          (shard, level) -> {
+            for (int measure : List.of(BYTES, CALLS)) {
+              if (Math.abs(level[measure] - 1) > CLEAR_DIFFERENCE) {
+                differences.add(new Difference(shard, measure, level[measure] > 1));
+              }
+            }
+          });
+      return differences;
     }
 
     /** Bytes do not come in bursts, so a shard with under half of the mean need not wait. */
