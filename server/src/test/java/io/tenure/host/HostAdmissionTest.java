@@ -204,7 +204,7 @@ class HostAdmissionTest {
   void aLoopIsSecondsLate_edgesHoldBack_unlessItIsColdAndCanStillServeAllInTime(
       boolean isLoopCold, int lagSeconds, int callsPerTick, boolean holdBack) {
     isCold = isLoopCold;
-    passNanos = Duration.ofMillis(3000).toNanos();
+    passNanos = Duration.ofSeconds(3).toNanos();
     host.mailboxLag = Duration.ofSeconds(lagSeconds);
     offer(12_000, callsPerTick, /* recovery= */ 0);
 
