@@ -14,6 +14,7 @@ import io.tenure.wire.Unsubscribe;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * The edges' subscriptions to this host's objects. A subscription also orders the calls from that
@@ -44,6 +45,11 @@ public final class Subscriptions {
   /** One subscription, from its start to its end. */
   public static final class State {
     private final RoomOwner activation;
+
+    /** With the gateway through which it began. */
+    private final Address edge;
+
+    private final long number;
     private long lastCall;
     private long lastMessage;
     private boolean refusesCalls;
@@ -52,7 +58,9 @@ public final class Subscriptions {
     /** What its last report has left the host holding. */
     private long presenceBytes;
 
-    private State(RoomOwner activation) {
+    private State(Id id, RoomOwner activation) {
+      this.edge = id.edge();
+      this.number = id.number();
       this.activation = activation;
     }
 
@@ -81,11 +89,11 @@ public final class Subscriptions {
     remove(new Id(edge, call.getSubscribe().getReplaces()));
     var id = new Id(edge, call.getId());
     remove(id);
-    if (!quotas.hasRoomFor(id.edge().node(), OVERHEAD_BYTES)) {
+    if (!quotas.hasRoomFor(id.edge(), OVERHEAD_BYTES)) {
       return false;
     }
-    quotas.charge(id.edge().node(), OVERHEAD_BYTES);
-    all.put(id, new State(activation));
+    quotas.charge(id.edge(), OVERHEAD_BYTES);
+    all.put(id, new State(id, activation));
     activation.subscribed(id);
     return true;
   }
@@ -96,24 +104,32 @@ public final class Subscriptions {
     if (state == null) {
       return;
     }
-    if (quotas.hasRoomFor(edge.node(), HostPresence.mostBytesAddedBy(report))) {
+    if (quotas.hasRoomFor(state.edge, HostPresence.mostBytesAddedBy(report))) {
       long bytes = state.activation.audience().reported(id, report);
-      quotas.charge(edge.node(), bytes - state.presenceBytes);
+      quotas.charge(state.edge, bytes - state.presenceBytes);
       state.presenceBytes = bytes;
     } else {
       end(id);
     }
   }
 
-  /** Returns null unless this call is the next of its subscription, which then ends. */
-  public State takeInOrder(Address edge, Call call) {
-    var id = new Id(edge, call.subscription());
-    State state = all.get(id);
+  /**
+   * Returns null unless this call is the next of its subscription, which then ends.
+   *
+   * @param likely null, or one that saves the search if it is the call's
+   */
+  public State takeInOrder(Address edge, Call call, State likely) {
+    boolean isLikely =
+        likely != null
+            && likely.number == call.subscription()
+            && likely.edge.equals(edge)
+            && !likely.hasEnded;
+    State state = isLikely ? likely : all.get(new Id(edge, call.subscription()));
     if (state != null && !state.refusesCalls && call.number() == state.lastCall + 1) {
       state.lastCall++;
       return state;
     }
-    end(id);
+    end(new Id(edge, call.subscription()));
     return null;
   }
 
@@ -147,10 +163,10 @@ public final class Subscriptions {
     if (state != null) {
       state.hasEnded = true;
       state.activation.unsubscribed(id);
-      quotas.charge(id.edge().node(), -OVERHEAD_BYTES);
+      quotas.charge(state.edge, -OVERHEAD_BYTES);
       long keptBytes = state.presenceBytes;
       if (keptBytes > 0) {
-        loop.after(HostPresence.GRACE_NANOS, () -> quotas.charge(id.edge().node(), -keptBytes));
+        loop.after(HostPresence.GRACE_NANOS, () -> quotas.charge(state.edge, -keptBytes));
       }
     }
   }
@@ -163,8 +179,16 @@ public final class Subscriptions {
 
   /** Events to this node may have been lost, and it cannot tell unless another follows. */
   public void endAllOf(String node) {
-    List<Id> ids = all.keySet().stream().filter(id -> id.edge().node().equals(node)).toList();
-    ids.forEach(this::end);
+    endIf(edge -> edge.node().equals(node) || edge.gateway().equals(node));
+  }
+
+  /** The same for one lane, whose gateway says that it may have lost messages. */
+  public void endAllFrom(Address lane) {
+    endIf(edge -> edge.equals(lane) && edge.gateway().equals(lane.gateway()));
+  }
+
+  private void endIf(Predicate<Address> isAffected) {
+    all.keySet().stream().filter(id -> isAffected.test(id.edge())).toList().forEach(this::end);
   }
 
   public List<Address> edgesOf(TenancyView tenancy) {
