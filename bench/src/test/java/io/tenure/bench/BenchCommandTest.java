@@ -43,8 +43,7 @@ class BenchCommandTest {
 
   @Test
   void messagesLargerThanARead_arriveWhole() {
-    int status =
-        run(Flaw.NONE, "--set=payload.median=5000", "--set=payload.p99=100000");
+    int status = run(Flaw.NONE, "--set=payload.median=5000", "--set=payload.p99=100000");
 
     assertThat(status).as("%s %s", out, err).isZero();
     assertThat(report().successPercent()).isEqualTo(100);

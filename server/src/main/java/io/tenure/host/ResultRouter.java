@@ -16,8 +16,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Knows which of a host's loops has which tenancy and has asked which question, from what they send.
- * Without this, each result and answer would wake every loop. Any thread may use it.
+ * Knows which of a host's loops has which tenancy and has asked which question, from what they
+ * send. Without this, each result and answer would wake every loop. Any thread may use it.
  */
 public final class ResultRouter {
   /** For each loop, its latest tenancy in each shard, by the mailbox of that shard. */
@@ -29,7 +29,8 @@ public final class ResultRouter {
   private final AtomicLongArray lastQuestions;
 
   public ResultRouter(int loops) {
-    firstQuestions = new AtomicLongArray(LongStream.generate(() -> Long.MAX_VALUE).limit(loops).toArray());
+    firstQuestions =
+        new AtomicLongArray(LongStream.generate(() -> Long.MAX_VALUE).limit(loops).toArray());
     lastQuestions = new AtomicLongArray(loops);
     tenancies = Stream.generate(ConcurrentHashMap<Integer, Long>::new).limit(loops).toList();
   }

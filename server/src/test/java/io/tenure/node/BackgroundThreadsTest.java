@@ -38,8 +38,7 @@ class BackgroundThreadsTest {
 
       new BackgroundThreads().classifyNewThreads();
 
-      assertThat(fieldOf(optimiser, BackgroundThreads.NICENESS_FIELD))
-          .isEqualTo(usual);
+      assertThat(fieldOf(optimiser, BackgroundThreads.NICENESS_FIELD)).isEqualTo(usual);
       assertThat(fieldOf(quick, BackgroundThreads.NICENESS_FIELD)).isEqualTo(usual);
     }
   }

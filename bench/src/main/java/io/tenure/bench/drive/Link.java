@@ -16,7 +16,9 @@ abstract class Link {
   interface Listener {
     void connected();
 
-    /** Takes whole messages from the start, and returns where the first that is not whole begins. */
+    /**
+     * Takes whole messages from the start, and returns where the first that is not whole begins.
+     */
     int read(byte[] bytes, int length);
 
     /** It comes once, and last. {@code refusal} is null unless it never connected. */

@@ -108,7 +108,9 @@ public final class Transport {
     sourceFor(edge)
         .ifPresent(
             it ->
-                bootstrap.option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true).localAddress(it));
+                bootstrap
+                    .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true)
+                    .localAddress(it));
     return bootstrap;
   }
 
