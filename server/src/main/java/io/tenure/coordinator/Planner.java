@@ -18,6 +18,7 @@ import io.tenure.coordinator.placement.Leveller;
 import io.tenure.coordinator.placement.Moves;
 import io.tenure.coordinator.placement.Placer;
 import io.tenure.coordinator.placement.Refuges;
+import io.tenure.coordinator.placement.Relief;
 import io.tenure.coordinator.placement.ShardTraffic;
 import io.tenure.coordinator.placement.Staffing;
 import io.tenure.coordinator.placement.StalledMoves;
@@ -44,6 +45,7 @@ public final class Planner {
   private final Distances distances;
   private final StuckReplicas stuck;
   private final HeirWeights heirWeights = new HeirWeights();
+  private final Relief relief = new Relief();
   private final Learners learners = new Learners();
   private final Arrivals arrivals = new Arrivals();
   private final ShardTraffic traffic = new ShardTraffic();
@@ -113,7 +115,8 @@ public final class Planner {
     new Refuges(workforce).name(map);
     // A shard without hosts runs no object, so nothing sees a restore that is half done.
     if (!Generations.awaitsRestore(map) && !Layout.awaitsDirectory(map)) {
-      new Staffing(workforce).assignHosts(map);
+      relief.note(census, workforce);
+      new Staffing(workforce, relief).assignHosts(map);
       heirWeights.note(map, census, workforce.layout);
     }
 

@@ -92,6 +92,8 @@ final class VitalsMeter {
     return Vitals.newBuilder()
         .setCpuPercent(cpuPercent)
         .setRoomPercent(roomPercent(cpuPercent))
+        .setIsBehind(
+            meters.find("tenure.host.pressure").gauges().stream().anyMatch(it -> it.value() > 0))
         .setCallsPerSecond((int) ((calls - callsBefore) * 1e9 / passedNanos))
         .setApplication(application.get())
         .setTraffic(traffic.sample(passedNanos))

@@ -27,12 +27,17 @@ final class Slots {
   static final class Host {
     final String id;
     final int cores;
+
+    /** How much of the slots that go with its cores it is to have. See {@link Relief}. */
+    private final double part;
+
     final NavigableMap<Shard, Integer> shards = new TreeMap<>(comparingInt(shard -> shard.id));
     private int free;
 
-    Host(String id, int cores) {
+    Host(String id, int cores, double part) {
       this.id = id;
       this.cores = cores;
+      this.part = part;
     }
 
     int slotsOf(Shard shard) {
@@ -104,7 +109,7 @@ final class Slots {
     }
     int all = 0;
     for (Host host : hosts) {
-      int slots = (int) Math.round(perCore * host.cores);
+      int slots = (int) Math.round(perCore * host.cores * host.part);
       all += slots;
       host.free += slots;
       while (host.free < 0) {

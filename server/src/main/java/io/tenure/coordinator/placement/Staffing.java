@@ -48,12 +48,14 @@ public final class Staffing {
   private record Post(Group.Builder shard, String region, int leastHosts) {}
 
   private final Workforce workforce;
+  private final Relief relief;
   private final Layout layout;
   private final boolean needsDrainedHosts;
   private final Map<Integer, NavigableMap<String, Integer>> weights = new HashMap<>();
   private final Map<String, Integer> spareCounts = new HashMap<>();
 
-  public Staffing(Workforce workforce) {
+  public Staffing(Workforce workforce, Relief relief) {
+    this.relief = relief;
     this.workforce = workforce;
     this.layout = workforce.layout;
     this.needsDrainedHosts =
@@ -144,7 +146,7 @@ public final class Staffing {
 
   private void share(List<String> among, List<Group.Builder> served) {
     Map<String, Slots.Host> hosts = new TreeMap<>();
-    among.forEach(id -> hosts.put(id, new Slots.Host(id, workforce.cores(id))));
+    among.forEach(id -> hosts.put(id, new Slots.Host(id, workforce.cores(id), relief.partOf(id))));
     List<Slots.Shard> shards = new ArrayList<>();
     for (Group.Builder group : served) {
       var shard =

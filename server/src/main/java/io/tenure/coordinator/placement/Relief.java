@@ -1,0 +1,136 @@
+package io.tenure.coordinator.placement;
+
+import io.tenure.coordinator.membership.Census;
+import io.tenure.coordinator.membership.Workforce;
+import io.tenure.wire.Report;
+import io.tenure.wire.Role;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives a host a smaller part of its region's objects while it cannot keep up with its usual part
+ * and its neighbours have room, as when other tenants take half of its machine.
+ *
+ * <p>It then gets about as much as it has shown that it serves. A flood would only follow its
+ * objects, so a host that serves far more than its part keeps them. So does every host when most
+ * are busy. A new coordinator starts afresh, which costs little, since objects go back only as fast
+ * as their host keeps up. See journal/slow-hosts.md.
+ */
+public final class Relief {
+  private static final Logger log = LoggerFactory.getLogger(Relief.class);
+
+  /** Parts are in quarters of the usual one. */
+  private static final int WHOLE = 4;
+
+  private static final long SAMPLE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A collection or a failover's backlog is over sooner. */
+  private static final int SAMPLES_BEHIND = 5;
+
+  /** The objects of the last step have mostly moved by then. */
+  private static final long STEP_NANOS = Duration.ofSeconds(15).toNanos();
+
+  private static final long SHORTEST_CALM_NANOS = Duration.ofMinutes(1).toNanos();
+  private static final long LONGEST_CALM_NANOS = Duration.ofMinutes(16).toNanos();
+
+  /** Of each core. */
+  private static final int LEAST_ROOM_PERCENT = 10;
+
+  private static final double FLOODED_TIMES_ITS_PART = 2;
+
+  private static final class State {
+    int quarters = WHOLE;
+    int samplesBehind;
+    long behindNanos;
+    long changedNanos;
+    boolean wasRaised;
+
+    /** How long it must keep up before it gets a quarter back. Each relapse doubles it. */
+    long calmNanos = SHORTEST_CALM_NANOS;
+  }
+
+  private final Map<String, State> states = new HashMap<>();
+  private long sampledNanos = Long.MIN_VALUE / 2;
+
+  /** The part of its usual objects that the host is to have. */
+  public double partOf(String host) {
+    State state = states.get(host);
+    return state == null ? 1 : (double) state.quarters / WHOLE;
+  }
+
+  public void note(Census census, Workforce workforce) {
+    if (census.nowNanos() - sampledNanos < SAMPLE_NANOS) {
+      return;
+    }
+    sampledNanos = census.nowNanos();
+    states.keySet().removeIf(workforce::isGone);
+    for (List<String> hosts : workforce.fit(Role.HOST).values()) {
+      List<Report> region =
+          hosts.stream().map(census::freshReportOf).flatMap(Optional::stream).toList();
+      region.forEach(host -> review(host, region, workforce));
+    }
+  }
+
+  private void review(Report host, List<Report> region, Workforce workforce) {
+    State state = states.computeIfAbsent(idOf(host), _ -> new State());
+    boolean isBehind = host.getVitals().getIsBehind();
+    state.samplesBehind = isBehind ? state.samplesBehind + 1 : 0;
+    state.behindNanos = isBehind ? sampledNanos : state.behindNanos;
+    boolean isWhole = state.quarters == WHOLE;
+    long sinceChangeNanos = sampledNanos - state.changedNanos;
+    if (state.samplesBehind >= SAMPLES_BEHIND
+        && (isWhole || state.wasRaised || sinceChangeNanos >= STEP_NANOS)) {
+      lower(host, state, region, workforce);
+    } else if (!isWhole
+        && Math.min(sinceChangeNanos, sampledNanos - state.behindNanos) >= state.calmNanos
+        && hasRoom(host, workforce)) {
+      state.wasRaised = true;
+      change(host, state, state.quarters + 1);
+    }
+  }
+
+  private void lower(Report host, State state, List<Report> region, Workforce workforce) {
+    List<Report> helpers =
+        region.stream().filter(it -> partOf(idOf(it)) == 1 && hasRoom(it, workforce)).toList();
+    double usualCalls =
+        helpers.stream().mapToDouble(it -> callsPerCore(it, workforce)).average().orElse(0);
+    double served = callsPerCore(host, workforce) / Math.max(1, usualCalls);
+    if (state.quarters > 1
+        && 2 * helpers.size() >= region.size()
+        && served < FLOODED_TIMES_ITS_PART * partOf(idOf(host))) {
+      if (state.wasRaised) {
+        boolean isRelapse = sampledNanos - state.changedNanos < LONGEST_CALM_NANOS;
+        state.calmNanos =
+            isRelapse ? Math.min(2 * state.calmNanos, LONGEST_CALM_NANOS) : SHORTEST_CALM_NANOS;
+      }
+      state.wasRaised = false;
+      change(host, state, Math.clamp((long) (WHOLE * served), 1, state.quarters - 1));
+    }
+  }
+
+  private void change(Report host, State state, int quarters) {
+    log.info("Host {} now gets {}/{} of its usual objects", idOf(host), quarters, WHOLE);
+    state.quarters = quarters;
+    state.changedNanos = sampledNanos;
+  }
+
+  private static boolean hasRoom(Report host, Workforce workforce) {
+    return !host.getVitals().getIsBehind()
+        && host.getVitals().getObstacle().isEmpty()
+        && host.getVitals().getRoomPercent() >= LEAST_ROOM_PERCENT * workforce.cores(idOf(host));
+  }
+
+  private static double callsPerCore(Report host, Workforce workforce) {
+    return host.getTrafficMap().values().stream().mapToDouble(it -> it).sum()
+        / workforce.cores(idOf(host));
+  }
+
+  private static String idOf(Report host) {
+    return host.getNode().getId();
+  }
+}
