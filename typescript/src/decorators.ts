@@ -13,6 +13,23 @@ export function typeName(name: string): (...decorated: unknown[]) => void {
   return (...decorated) => mark(decorated, { typeName: name });
 }
 
+/**
+ * Marks a class that keeps state in plain fields, as many libraries do, or that leaves timers running.
+ * Each timer then runs as a turn, and turns wait for state that is not in memory.
+ *
+ * The instance is still replaced when the object sleeps or changes its owner, and after a run that is
+ * thrown away. Its timers end with it.
+ *
+ * @param options `resumesSockets` says that a new instance can serve the raw sockets of an earlier
+ *   one, from `openSockets()` and their attachments. Otherwise they close with the instance
+ */
+export function keepsInstance(options?: {
+  resumesSockets?: boolean;
+}): (...decorated: unknown[]) => void {
+  const keeps = { resumesSockets: options?.resumesSockets ?? false };
+  return (...decorated) => mark(decorated, { keepsInstance: keeps });
+}
+
 /** Marks a method that only other objects may call or send to. Its overrides are internal too. */
 export function internal(...decorated: unknown[]): void {
   mark(decorated, { isInternal: true });

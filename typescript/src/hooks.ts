@@ -23,6 +23,29 @@ export interface Connection {
   readonly socket: string;
   /** Those in the query of its URL, except the ones that Tenure itself reads. */
   readonly parameters: Readonly<Record<string, string | undefined>>;
+  /** It carries the object's own protocol. See `onText`. */
+  readonly isRaw: boolean;
+  /** Its token may only read this object. */
+  readonly isReadOnly: boolean;
+  /** The IP address from which the edge got it. Behind a proxy, that is the proxy's. */
+  readonly address: string;
+  /** What follows the object's name in its URL, as it was sent. It starts with a slash. */
+  readonly path: string;
+  /** By their names in lower case, without cookies and without Tenure's own token. */
+  readonly headers: Readonly<Record<string, string | undefined>>;
+  /** Those that the client offers, in its order. */
+  readonly subprotocols: readonly string[];
+}
+
+/** What a client is about to do. */
+export interface ClientCall {
+  /** It is "onRequest" for an HTTP request, and "onConnect" for a socket that is opening. */
+  readonly method: string;
+  /**
+   * It is a `@readOnly` method, a `GET` for the HTTP handler, or a socket whose calls will each come
+   * to `onClientCall` by themselves. For a raw socket it is false.
+   */
+  readonly isReadOnly: boolean;
 }
 
 /** A change in which sockets are open on an object. */

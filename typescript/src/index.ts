@@ -1,5 +1,5 @@
 export { DurableObject } from "./object.js";
-export { internal, publicPaths, readOnly, typeName } from "./decorators.js";
+export { internal, keepsInstance, publicPaths, readOnly, typeName } from "./decorators.js";
 export { effect, type Effect, type EffectContext } from "./effects.js";
 export { CallFailed, Rejected, SqlError } from "./errors.js";
 export type {
@@ -15,6 +15,7 @@ export type {
 export type {
   Alarm,
   Caller,
+  ClientCall,
   Connection,
   EffectResult,
   Failure,

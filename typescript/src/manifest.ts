@@ -23,6 +23,8 @@ export interface TypeDescription {
   className: string;
   /** If not, constructing an object afresh loses nothing. */
   hasPlainFields: boolean;
+  /** The class has `@keepsInstance`, with this option. */
+  keepsInstance?: { resumesSockets: boolean };
   /** The class has "~stores", which must name every field whose type the build cannot see. */
   namesHiddenFields: boolean;
   methods: Record<string, MethodDescription>;

@@ -2,12 +2,20 @@ import type { Effect } from "./effects.js";
 import { Rejected } from "./errors.js";
 import type { VersionedCell, VersionedLog, VersionedMap } from "./fields.js";
 import { StoredCell, StoredLog, StoredMap } from "./fields.js";
-import type { Alarm, Caller, Connection, EffectResult, Presence, Undelivered } from "./hooks.js";
+import type {
+  Alarm,
+  Caller,
+  ClientCall,
+  Connection,
+  EffectResult,
+  Presence,
+  Undelivered,
+} from "./hooks.js";
 import { type ObjectRef, Reference } from "./refs.js";
 import { ObjectSql, type Sql } from "./sql.js";
 import type { AnyMethods } from "./types.js";
 import { parseJson } from "./values/decode.js";
-import { toSentOrBytes } from "./values/encode.js";
+import { toSent, toSentOrBytes } from "./values/encode.js";
 import { encodeForEffect } from "./worker/effect-values.js";
 import { types } from "./worker/registry.js";
 import { refusal } from "./worker/running.js";
@@ -165,14 +173,87 @@ export abstract class DurableObject<Event = unknown> {
 
   /** Sends JSON to some sockets once the turn is saved. Unlike an event it may be lost. */
   protected sendTo(sockets: string | Iterable<string>, data: unknown): void {
-    const all = typeof sockets === "string" ? [sockets] : [...sockets];
-    this.#turn.tell("sendTo", all, toSentOrBytes(data, "the message"));
+    this.#turn.tell("sendTo", listOf(sockets), toSentOrBytes(data, "the message"));
   }
 
   /** Closes a socket once the turn is saved. Its client is told the code and the reason. */
-  protected closeSocket(socket: string, code: string, reason: string): void {
-    this.#turn.tell("closeSocket", socket, code, new Rejected(code, reason).message.toWellFormed());
+  protected closeSocket(socket: string, code: string, reason: string): void;
+  /** Closes a raw socket with a WebSocket's code, after all that was sent to it before. */
+  protected closeSocket(socket: string, code?: number, reason?: string): void;
+  protected closeSocket(socket: string, code: string | number = 1000, reason = ""): void {
+    if (typeof code === "string") {
+      const { message } = new Rejected(code, reason);
+      this.#turn.tell("closeSocket", socket, code, message.toWellFormed());
+    } else if (Number.isSafeInteger(code)) {
+      this.#turn.tell("closeRawSocket", socket, code, String(reason).toWellFormed());
+    } else {
+      throw refusal("a socket's close code must be a whole number");
+    }
   }
+
+  /**
+   * Sends a message on raw sockets once the turn is saved. One that cannot get it closes, so a client
+   * never sees a gap. A socket that has gone is passed over.
+   */
+  protected sendText(sockets: string | Iterable<string>, text: string): void {
+    if (typeof text !== "string") {
+      throw refusal("sendText takes a string; for bytes, use sendBytes");
+    }
+    this.#turn.tell("sendText", listOf(sockets), text.toWellFormed());
+  }
+
+  /** The same for a binary message. */
+  protected sendBytes(
+    sockets: string | Iterable<string>,
+    bytes: ArrayBufferView | ArrayBuffer,
+  ): void {
+    if (!ArrayBuffer.isView(bytes) && !(bytes instanceof ArrayBuffer)) {
+      throw refusal("sendBytes takes a Uint8Array; for a string, use sendText");
+    }
+    const view = ArrayBuffer.isView(bytes) ? bytes : new Uint8Array(bytes);
+    const base64 = Buffer.from(view.buffer, view.byteOffset, view.byteLength).toString("base64");
+    this.#turn.tell("sendBytes", listOf(sockets), base64);
+  }
+
+  /** The ids of the raw sockets that are open. In `onConnect`, that one is among them. */
+  protected openSockets(): string[] {
+    return this.#turn.ask("openSockets");
+  }
+
+  /** Saves up to 16 KiB of JSON with a raw socket, until that has closed. `undefined` removes it. */
+  protected setAttachment(socket: string, value: unknown): void {
+    const isGiven = value !== undefined;
+    this.#turn.tell("attach", socket, isGiven, isGiven ? toSent(value, "the attachment") : "");
+  }
+
+  /** What was last saved with this raw socket, if anything. Its type is not checked. */
+  protected attachmentOf<T = unknown>(socket: string): T | undefined {
+    const [json] = this.#turn.ask("attachment", socket);
+    return json === undefined ? undefined : (parseJson(json) as T);
+  }
+
+  /** In a raw socket's `onConnect`, agrees on a subprotocol. Without this, it gets the first. */
+  protected acceptSubprotocol(subprotocol: string): void {
+    this.#turn.tell("acceptSubprotocol", subprotocol);
+  }
+
+  /**
+   * Runs as a turn for each text message of a raw socket, once and in order. If it throws, the
+   * socket is closed. A class with this or `onBytes` takes sockets on `/v1/raw/{type}/{name}`.
+   */
+  protected onText(_socket: string, _text: string): void | Promise<void> {}
+
+  /** The same for a binary message. */
+  protected onBytes(_socket: string, _bytes: Uint8Array): void | Promise<void> {}
+
+  /** Runs as a turn, once for each raw socket that has closed. The code is 1006 if it was lost. */
+  protected onSocketClose(_socket: string, _code: number, _reason: string): void | Promise<void> {}
+
+  /**
+   * Runs first in each turn that a client asks for: a call, an HTTP request, or a socket that opens.
+   * It can read state and `caller()`, but cannot write. Throw `Rejected` to refuse.
+   */
+  protected onClientCall(_call: ClientCall): void | Promise<void> {}
 
   /** Runs as a turn once an alarm is due, and removes it. If it throws, it is tried again later. */
   protected onAlarm(_alarm: Alarm): void | Promise<void> {}
@@ -203,4 +284,8 @@ export abstract class DurableObject<Event = unknown> {
   get #turn() {
     return turnOf(this.#owner);
   }
+}
+
+function listOf(sockets: string | Iterable<string>): string[] {
+  return typeof sockets === "string" ? [sockets] : [...sockets];
 }

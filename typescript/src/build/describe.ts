@@ -147,6 +147,7 @@ export class Describer {
       namesHiddenFields: instance.getProperty(STORES) !== undefined,
       methods: {},
       hooks: {},
+      ...this.#keepingOf(instance),
     };
     for (const member of instance.getProperties()) {
       const inherited = this.#base
@@ -196,11 +197,33 @@ export class Describer {
 
   #checkDecorators(member: ts.Declaration, isHandler: boolean, isHook: boolean): void {
     const has = (name: string) => this.#decoratorArguments(member, name) !== undefined;
-    if (has("publicPaths") && !isHandler) {
+    if (has("keepsInstance")) {
+      throw BuildProblem.at(member, "@keepsInstance belongs on a class");
+    } else if (has("publicPaths") && !isHandler) {
       throw BuildProblem.at(member, "only onRequest can have @publicPaths");
     } else if (isHook && (has("internal") || has("readOnly"))) {
       throw BuildProblem.at(member, "a hook can be neither @internal nor @readOnly");
     }
+  }
+
+  /** The nearest class that has the decorator decides. */
+  #keepingOf(type: ts.Type): Pick<TypeDescription, "keepsInstance"> {
+    const declaration = type.getSymbol()?.valueDeclaration;
+    const given = declaration && this.#decoratorArguments(declaration, "keepsInstance");
+    if (given === undefined) {
+      const above = this.#typesAbove(type).map((each) => this.#keepingOf(each));
+      return above.find((each) => each.keepsInstance) ?? {};
+    }
+    const options = given[0]?.getText().replace(/[\s,]/g, "") ?? "{}";
+    if (!/^{(resumesSockets:(true|false))?}$/.test(options)) {
+      throw BuildProblem.at(given[0]!, "write this out, as in ({ resumesSockets: true })");
+    }
+    return { keepsInstance: { resumesSockets: options.includes("true") } };
+  }
+
+  #typesAbove(type: ts.Type): readonly ts.Type[] {
+    const target = ((type as ts.TypeReference).target ?? type) as ts.Type;
+    return type.isIntersection() ? type.types : (target.getBaseTypes() ?? []);
   }
 
   #exposureOf(hook: ts.Declaration): Partial<TypeDescription> {
@@ -222,8 +245,7 @@ export class Describer {
 
   /** A subclass that overrides an internal method must not open it to clients by accident. */
   #isInternal(type: ts.Type, method: string): boolean {
-    const target = ((type as ts.TypeReference).target ?? type) as ts.Type;
-    const above = type.isIntersection() ? type.types : (target.getBaseTypes() ?? []);
+    const above = this.#typesAbove(type);
     const declarations = type.getProperty(method)?.declarations ?? [];
     return (
       declarations.some((each) => this.#decoratorArguments(each, "internal")) ||

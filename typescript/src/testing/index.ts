@@ -11,6 +11,7 @@ import { TestHost } from "./host.js";
 import { membersAsJson, type Started, TestObject } from "./test-object.js";
 
 export { ObjectFailed } from "./host.js";
+export type { TestRawSocket } from "./raw-socket.js";
 export type { TestObject, TestSocket } from "./test-object.js";
 
 /** In a checkout of Tenure, the command may have to build it first. */

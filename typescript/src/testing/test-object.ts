@@ -1,3 +1,4 @@
+import { openRawSocket, type TestRawSocket } from "./raw-socket.js";
 import type { Manifest } from "../manifest.js";
 import type { ArgumentsOf, EventOf, MethodName, ResultOf } from "../types.js";
 import { parseJson, parseJsonOrBytes } from "../values/decode.js";
@@ -110,6 +111,20 @@ export class TestObject<Methods> {
       isOpen: () => this.#order({ do: "isOpen", socket }),
       close: async () => void (await this.#order({ do: "disconnect", socket })),
     };
+  }
+
+  /**
+   * Opens a raw socket, which the object may refuse with a `Rejected`.
+   *
+   * @param target the path after the object's name, and perhaps a query, as in "/sync?user=ann"
+   */
+  async connectRaw(
+    target = "/",
+    options: { headers?: Record<string, string>; subprotocols?: string[] } = {},
+  ): Promise<TestRawSocket> {
+    const { headers = {}, subprotocols = [] } = options;
+    const socket = await this.#order<string>({ do: "connectRaw", target, headers, subprotocols });
+    return openRawSocket(socket, (order) => this.#order({ ...order, socket }));
   }
 
   async #call<Result>(method: string, args: unknown, how: object): Promise<Result> {

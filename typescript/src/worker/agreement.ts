@@ -72,6 +72,12 @@ function requireKnownDecorators(prototype: object, type: TypeDescription): void 
       throw unseen(`whether ${name} is @readOnly`, name, type);
     }
   }
+  const keeps = chain.map((each) => marksOf(each, WHOLE_CLASS).keepsInstance).find(Boolean);
+  if (keeps?.resumesSockets !== type.keepsInstance?.resumesSockets) {
+    throw new Violation(
+      `the declared type of ${type.className} does not show its @keepsInstance; put that on ${type.className} itself`,
+    );
+  }
   if (exposureIn(marksInForce("onRequest")) !== exposureIn(type)) {
     throw unseen("which @publicPaths it has", "onRequest", type);
   }

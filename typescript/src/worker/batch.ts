@@ -3,10 +3,10 @@
 
 import { toSentOrBytes } from "../values/encode.js";
 import { requireKnownHooks } from "./agreement.js";
-import { argumentsOf } from "./arguments.js";
 import { quit, toHost } from "./frames.js";
 import { isBloated } from "./guard.js";
 import * as leftovers from "./leftovers.js";
+import { argumentsFor, carryOut, type Instance, isPromise, methodIn } from "./orders.js";
 import { types } from "./registry.js";
 import { turns } from "./running.js";
 import { Turn } from "./turn.js";
@@ -47,18 +47,19 @@ export function runBatch(request: string[], then: () => void): void {
 }
 
 function runCall(index: number, call: string[], inputs: string[]): Turn {
-  const [type = "", method = "", reading = "", json = "", name = ""] = call;
+  const [type = "", order = "", reading = "", json = "", name = ""] = call;
   const turn = new Turn({ type, name }, inputs, quit, /* isInBatch= */ true);
   const sizeBefore = toHost.size;
   try {
     toHost.add(["ran", index, inputs]);
     turns.run(turn, () => {
-      const args = argumentsOf(types.method(type, method)!.arguments, reading, json);
+      const method = methodIn(order);
+      const args = argumentsFor(type, method, reading, json);
       const { objectClass, description } = types.named(type)!;
       const [instance] = turn.construct(objectClass);
       requireKnownHooks(instance, description);
-      turn.tell("method");
-      const result = (instance as Record<string, (args: unknown) => unknown>)[method]!(args);
+      const returned = carryOut(order, turn, instance as Instance, args);
+      const result = isPromise(returned) || types.method(type, method) ? returned : null;
       // A promise cannot be sent, so this also gives up a method that awaits.
       toHost.add(["end", false, "returned", toSentOrBytes(result ?? null, "the result")]);
     });

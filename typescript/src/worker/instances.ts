@@ -1,7 +1,8 @@
+import type { Instance } from "./orders.js";
 import type { Owner } from "./turn.js";
 
 export interface Kept {
-  readonly instance: Record<string, (args: unknown) => unknown>;
+  readonly instance: Instance;
   readonly owner: Owner;
   /** The host gives an object a new number whenever its plain fields may be out of date. */
   readonly number: string;
@@ -36,5 +37,15 @@ export class KeptInstances {
 
   drop(type: string, name: string): void {
     this.#byType.get(type)?.delete(name);
+  }
+}
+
+/** The instances of classes with `@keepsInstance`, by their numbers. Only the host ends them. */
+export const lastingInstances = new Map<string, Kept>();
+
+export function dropLastingInstances(numbers: string[]): void {
+  for (const number of numbers) {
+    lastingInstances.get(number)?.owner.timers!.dropAll();
+    lastingInstances.delete(number);
   }
 }

@@ -5,6 +5,7 @@
 // Timers that are marked by `unref` stay, since packages keep their caches right with them. Nor can
 // promises or work in Node's thread pool be cancelled. The guard watches the code that follows them.
 
+import { setImmediate } from "node:timers";
 import { createHook } from "node:async_hooks";
 import { setInLeftover } from "./guard.js";
 import { turns } from "./running.js";

@@ -7,6 +7,7 @@ import { printInEffect, serveEffects } from "./effect-server.js";
 import { traceOf } from "./failures.js";
 import { quit, toHost } from "./frames.js";
 import { guardProcess } from "./guard.js";
+import { replaceTimerFunctions } from "./instance-timers.js";
 import { watchForMissingFiles } from "./missing-files.js";
 import { types } from "./registry.js";
 import { turns } from "./running.js";
@@ -20,6 +21,7 @@ Error.stackTraceLimit = 30;
 offerSiteMark();
 if (role === "turns") {
   forbidFetch();
+  replaceTimerFunctions();
   adaptWebClassesOnFirstUse();
 }
 process.on("uncaughtException", refuseBundle).on("unhandledRejection", refuseBundle);

@@ -5,6 +5,7 @@ export interface Marks {
   isReadOnly?: boolean;
   isInternal?: boolean;
   typeName?: string;
+  keepsInstance?: { resumesSockets: boolean };
   publicPaths?: readonly string[];
   publicCreates?: boolean;
 }

@@ -1,25 +1,30 @@
 // Runs the host's turns, one at a time. Between two turns the process blocks on its pipe, so no code
 // runs then.
 
+import { clearInterval, setImmediate, setInterval } from "node:timers";
 import { Violation } from "../errors.js";
 import { toSentOrBytes } from "../values/encode.js";
 import { requireKnownHooks } from "./agreement.js";
-import { argumentOfHook, argumentsOf } from "./arguments.js";
+import { argumentsOf } from "./arguments.js";
 import { runBatch } from "./batch.js";
 import { endingFor, traceOf } from "./failures.js";
 import { type Field, fromHost, quit, toHost } from "./frames.js";
 import { isBloated, setInLeftover } from "./guard.js";
-import { type Kept, KeptInstances } from "./instances.js";
+import { InstanceTimers } from "./instance-timers.js";
+import { dropLastingInstances, type Kept, KeptInstances, lastingInstances } from "./instances.js";
 import * as leftovers from "./leftovers.js";
+import { argumentsFor, carryOut, isPromise, methodIn } from "./orders.js";
 import { types } from "./registry.js";
 import { turns } from "./running.js";
-import { MOST_MILLIS_AFTER_FAILURE, Turn } from "./turn.js";
-import { fieldsOfResponse, requestIn } from "./web.js";
+import { MOST_MILLIS_AFTER_FAILURE, type Owner, Turn } from "./turn.js";
+import { fieldsOfResponse } from "./web.js";
 
 interface Run {
   readonly turn: Turn;
   readonly type: string;
   readonly method: string;
+  /** That of its instance. */
+  readonly number: string;
   readonly hasKeptInstance: boolean;
   result: Field[];
   /** Its instance was spoiled while it ran, so it counts for nothing and may be repeated. */
@@ -64,6 +69,8 @@ function startNext(): void {
     if (request[0] === "check" || request[0] === "checkStored") {
       toHost.add(request[0] === "check" ? check(request) : checkStored(request));
       toHost.send();
+    } else if (request[0] === "drop") {
+      dropLastingInstances(request.slice(1));
     }
     request = fromHost.receive();
   }
@@ -107,20 +114,38 @@ function checkStored([, type, ...values]: string[]): Field[] {
 }
 
 function start(request: string[]): void {
-  const [, type = "", method = "", reading = "", json = "", name = "", number = ""] = request;
-  const inputs = request.slice(8);
-  const kept = instances.find(type, name, number);
-  const turn = new Turn(kept?.owner ?? { type, name }, inputs, () => cutOff(run));
-  const run: Run = { turn, type, method, hasKeptInstance: kept !== undefined, result: ["null"] };
+  const [, type = "", order = "", reading = "", json = "", name = "", number = ""] = request;
+  const method = methodIn(order);
+  const lasts = types.named(type)!.description.keepsInstance !== undefined;
+  const kept = lasts ? lastingInstances.get(number) : instances.find(type, name, number);
+  const owner: Owner =
+    kept?.owner ?? (lasts ? { type, name, timers: new InstanceTimers() } : { type, name });
+  const turn = new Turn(owner, request.slice(8), () => cutOff(run));
+  const run: Run = {
+    turn,
+    type,
+    method,
+    number,
+    hasKeptInstance: kept !== undefined,
+    result: ["null"],
+  };
   running = run;
   turn.onFailure = () => hurry(run);
   leftovers.watchForLeftovers(true);
+  if (owner.isSpoiled) {
+    close(run);
+    return;
+  } else if (lasts) {
+    owner.runningTurn = turn;
+  }
   turns.run(turn, () => {
     try {
-      const args = argumentOf(run, reading, json);
-      const { instance } = kept ?? construct(run, number);
-      turn.tell("method");
-      const result = instance[method]!(args);
+      const args = argumentsFor(type, method, reading, json);
+      const { instance } = kept ?? construct(run);
+      const result = carryOut(order, turn, instance, args);
+      if (isPromise(result)) {
+        owner.timers?.beginAwaiting();
+      }
       return method === "onRequest" ? respond(run, result) : settle(run, result);
     } catch (error) {
       fail(run, error);
@@ -128,27 +153,21 @@ function start(request: string[]): void {
   });
 }
 
-function argumentOf({ type, method }: Run, reading: string, json: string): unknown {
-  const schema = types.method(type, method)?.arguments;
-  if (schema) {
-    return argumentsOf(schema, reading, json);
-  }
-  return method === "onRequest" ? requestIn(json) : argumentOfHook(method, json);
-}
-
-function construct({ turn, type }: Run, number: string): Kept {
+function construct({ turn, type, number }: Run): Kept {
   const { objectClass, description } = types.named(type)!;
   const [instance, hasUsedHost] = turn.construct(objectClass);
   requireKnownHooks(instance, description);
   const kept = { instance: instance as Kept["instance"], owner: turn.owner, number };
-  if (description.hasPlainFields || hasUsedHost) {
+  if (description.keepsInstance) {
+    lastingInstances.set(number, kept);
+  } else if (description.hasPlainFields || hasUsedHost) {
     instances.keep(type, kept);
   }
   return kept;
 }
 
 function settle(run: Run, result: unknown): void {
-  if (typeof (result as PromiseLike<unknown> | undefined)?.then === "function") {
+  if (isPromise(result)) {
     Promise.resolve(result)
       .then((value) => settle(run, value))
       .catch((error: unknown) => fail(run, error));
@@ -157,7 +176,18 @@ function settle(run: Run, result: unknown): void {
   if (types.method(run.type, run.method)) {
     run.result = [toSentOrBytes(result ?? null, "the result")];
   }
-  close(run);
+  succeed(run);
+}
+
+/** A kept instance's library may go on in promises that nobody awaits, so those are its turn's. */
+function succeed(run: Run): void {
+  if (run.turn.owner.timers) {
+    leftovers.watchForLeftovers(false);
+    setImmediate(close, run);
+    leftovers.watchForLeftovers(true);
+  } else {
+    close(run);
+  }
 }
 
 function respond(run: Run, response: unknown): void {
@@ -165,7 +195,7 @@ function respond(run: Run, response: unknown): void {
     .then(fieldsOfResponse)
     .then((fields) => {
       run.result = fields;
-      close(run);
+      succeed(run);
     })
     .catch((error: unknown) => fail(run, error));
 }
@@ -200,6 +230,7 @@ function skipWaitsOfFailedRuns(): void {
 /** The host hears of the end only after the promises that are due, so their time is the turn's. */
 function close(run: Run): void {
   if (run.turn.isOpen) {
+    handOverTimers(run.turn);
     run.turn.isOpen = false;
     clearInterval(run.hurrying);
     run.isDisturbed = run.hasKeptInstance && run.turn.owner.isSpoiled === true;
@@ -210,6 +241,14 @@ function close(run: Run): void {
   }
 }
 
+function handOverTimers(turn: Turn): void {
+  try {
+    turn.owner.timers?.handOver(turn);
+  } catch (error) {
+    turn.fail(error);
+  }
+}
+
 function finish(run: Run): void {
   const { turn, type } = run;
   leftovers.watchForLeftovers(false);
@@ -217,12 +256,18 @@ function finish(run: Run): void {
   if (hasLeftTimer) {
     turn.fail(
       new Violation(
-        `${type}.${run.method} has left a timer running, and a timer cannot outlast its turn. Await it, clear it, or set an alarm. If a package has started it, close that package's cache or pool within the turn, or use it in an effect`,
+        `${type}.${run.method} has left a timer running, and a timer cannot outlast its turn. Await it, clear it, set an alarm, or mark the class with @keepsInstance(). If a package has started it, close that package's cache or pool within the turn, or use it in an effect`,
       ),
     );
   }
   if (turn.failure) {
     instances.drop(type, turn.owner.name);
+  }
+  if (turn.owner.timers) {
+    turn.owner.runningTurn = undefined;
+    if (!lastingInstances.has(run.number)) {
+      turn.owner.timers.dropAll();
+    }
   }
   // A module may hold a cache, a lock or a queue that only the timer would have released.
   reportEnd(run, hasLeftTimer || leftovers.hasLeftSomethingOpen() || turn.isTorn || isBloated());

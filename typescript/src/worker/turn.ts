@@ -4,6 +4,7 @@ import { parseJson } from "../values/decode.js";
 import type { FieldType } from "../values/field-type.js";
 import { type Field, fromHost, toHost } from "./frames.js";
 import { types } from "./registry.js";
+import type { InstanceTimers } from "./instance-timers.js";
 import { turns } from "./running.js";
 
 /** Stands for one instance of a class. Its cells, maps and references work only in its turns. */
@@ -12,6 +13,9 @@ export interface Owner {
   readonly name: string;
   /** Its code was refused outside its turns, so its plain fields may hold what was never saved. */
   isSpoiled?: boolean;
+  /** Only an instance of a class with `@keepsInstance` has these two. */
+  timers?: InstanceTimers;
+  runningTurn?: Turn | undefined;
 }
 
 /** Beyond this the host gets a turn's writes, so that it can stop one that writes too much. */

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ScheduledExecutorService;
 
 /**
  * A named object with durable state, of which exactly one copy is live.
@@ -174,6 +175,97 @@ public abstract class DurableObject {
    */
   protected final void closeSocket(String socket, String code, String reason) {
     context.closeSocket(socket, new Rejected(code, Objects.requireNonNull(reason, "reason")));
+  }
+
+  /**
+   * Override this, or {@link #onBytes}, to take raw sockets on {@code /v1/raw/{type}/{name}}. Each
+   * message is an ordinary turn, and a socket's messages apply once and in order. If this throws,
+   * the turn is rolled back and the socket is closed.
+   */
+  protected void onText(String socket, String text) {}
+
+  /** The same for a binary message. */
+  protected void onBytes(String socket, byte[] bytes) {}
+
+  /**
+   * Override this to hear that a raw socket has closed, whichever side has closed it. It runs as a
+   * turn, once for each socket that was admitted, and can still read that socket's attachment. The
+   * code is 1006 if the socket was lost. If this throws, it is rolled back and not tried again.
+   */
+  protected void onSocketClose(String socket, int code, String reason) {}
+
+  /**
+   * Sends a message on a raw socket once the turn is saved. If it cannot be delivered, the socket
+   * closes, so a client never sees a gap. A socket that has gone is passed over.
+   */
+  protected final void sendText(String socket, String text) {
+    context.sendText(List.of(socket), text);
+  }
+
+  /** The same, to several. */
+  protected final void sendText(Collection<String> sockets, String text) {
+    context.sendText(sockets, text);
+  }
+
+  /** The same for a binary message. */
+  protected final void sendBytes(String socket, byte[] bytes) {
+    context.sendBytes(List.of(socket), bytes);
+  }
+
+  /** The same, to several. */
+  protected final void sendBytes(Collection<String> sockets, byte[] bytes) {
+    context.sendBytes(sockets, bytes);
+  }
+
+  /**
+   * Closes a raw socket once the turn is saved, after all that was sent to it before.
+   *
+   * @param code one that a WebSocket may carry, such as 1000, or 4000 to 4999
+   * @param reason only its first 123 bytes are sent
+   */
+  protected final void closeSocket(String socket, int code, String reason) {
+    context.closeSocket(socket, code, Objects.requireNonNull(reason, "reason"));
+  }
+
+  /** The ids of the raw sockets that are open. In {@link #onConnect}, that one is among them. */
+  protected final List<String> openSockets() {
+    return context.openSockets();
+  }
+
+  /** Saves up to 16 KiB of JSON with a raw socket, until that has closed. Null removes it. */
+  protected final void setAttachment(String socket, Object value) {
+    context.setAttachment(socket, value);
+  }
+
+  /** What was last saved with this raw socket, if anything. */
+  protected final <T> Optional<T> attachmentOf(String socket, Class<T> type) {
+    return context.attachmentOf(socket).map(json -> json.as(type));
+  }
+
+  /**
+   * In the {@link #onConnect} of a raw socket, agrees on one of the subprotocols that its client
+   * offers. Without this, it gets the first.
+   */
+  protected final void acceptSubprotocol(String subprotocol) {
+    context.acceptSubprotocol(Objects.requireNonNull(subprotocol, "subprotocol"));
+  }
+
+  /**
+   * Override this to put your own rules before everything that a client does: each call of a
+   * method, each HTTP request, and each socket that opens. It runs first in that same turn, and can
+   * read state and {@link #caller}, but cannot write. Throw {@link Rejected} to refuse. Calls and
+   * messages from other objects do not come here.
+   */
+  protected void onClientCall(ClientCall call) {}
+
+  /**
+   * Runs each of its tasks later, as a turn of this object, for as long as this instance lives. It
+   * is for a type that {@linkplain KeepsInstance keeps its instance}, and may be given to a
+   * library. Tasks can be added only in the object's turns. For work that must happen, {@link
+   * #setAlarm}.
+   */
+  protected final ScheduledExecutorService turnScheduler() {
+    return context.turnScheduler();
   }
 
   /** Another object, to send messages to or to call. It exists from its first use. */

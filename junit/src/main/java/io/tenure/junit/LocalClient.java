@@ -41,6 +41,8 @@ final class LocalClient {
   private final Map<Long, Optional<Caller>> callers = new HashMap<>();
   private long socketCount;
 
+  final LocalRawStream raw;
+
   /** 0 until a socket needs one from the present owner. */
   private long subscription;
 
@@ -58,6 +60,7 @@ final class LocalClient {
     this.test = test;
     this.type = type;
     this.object = object;
+    this.raw = new LocalRawStream(test, object);
   }
 
   Reply call(String method, Map<String, ?> arguments) {
@@ -111,12 +114,12 @@ final class LocalClient {
   private Reply run(String method, ByteString json) {
     synchronized (test) {
       if (waking != null) {
-        type.newInstance(object)
-            .run(
-                method,
-                new Arguments(
-                    json, /* fromQuery= */ false, this::caller, callingSocket, callingObject),
-                waking);
+        ObjectType.Instance frozen = type.newInstance(object);
+        frozen.run(
+            method,
+            new Arguments(json, /* fromQuery= */ false, this::caller, callingSocket, callingObject),
+            waking);
+        frozen.discard();
         waking = null;
       }
       Reply reply = send(method, json, callingSocket);
@@ -134,12 +137,14 @@ final class LocalClient {
     }
     caller()
         .filter(_ -> !WebCalls.isMethod(method) || WebCalls.requestIn(json).getIsAuthorized())
-        .ifPresent(
-            it ->
-                call.getCallerBuilder()
-                    .setSubject(it.subject())
-                    .setClaims(ByteString.copyFromUtf8(it.claims().toString())));
+        .ifPresent(it -> addCaller(call, it));
     return test.cluster().call(call);
+  }
+
+  static void addCaller(Call.Builder call, Caller caller) {
+    call.getCallerBuilder()
+        .setSubject(caller.subject())
+        .setClaims(ByteString.copyFromUtf8(caller.claims().toString()));
   }
 
   /** Bytes keep half an emoji, which a string would lose on its way to UTF-8. */
@@ -259,6 +264,7 @@ final class LocalClient {
         subscribe();
         test.dropClosedSockets();
       }
+      raw.ownerChanged();
     }
   }
 
@@ -296,5 +302,6 @@ final class LocalClient {
     sockets.clear();
     callers.clear();
     received.clear();
+    raw.forgetEverything();
   }
 }

@@ -11,7 +11,6 @@ import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.runtime.ObjectType;
-import io.tenure.runtime.Turns;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;
@@ -116,7 +115,7 @@ final class LocalCluster {
                 () -> layout,
                 new CompositeMeterRegistry()),
             types,
-            Turns.unwatchedOn(loop),
+            loop,
             IdleRelease.after(Duration.ofDays(3650)),
             MemoryBudget.of(Runtime.getRuntime()::maxMemory),
             this::route,
@@ -147,8 +146,13 @@ final class LocalCluster {
    * Makes a client's call, and returns once it and all that follows from it at once has been saved.
    */
   Reply call(Call.Builder call) {
+    return call(call, _ -> {});
+  }
+
+  /** The listener gets the reply before anything that the host sends later. */
+  Reply call(Call.Builder call, Consumer<Reply> listener) {
     List<Reply> replies = new ArrayList<>(1);
-    send(call, replies::add);
+    send(call, listener.andThen(replies::add));
     await(() -> !replies.isEmpty());
     catchUp();
     return replies.getFirst();
@@ -200,6 +204,12 @@ final class LocalCluster {
             .setObject(object)
             .setNowMillis(loop.wallMillis())
             .build());
+    catchUp();
+  }
+
+  /** Runs the timers of kept instances that are due by the test's clock. */
+  void runDueTimers() {
+    loop.releaseDueWallTasks();
     catchUp();
   }
 

@@ -14,6 +14,7 @@ import io.tenure.runtime.Application;
 import io.tenure.runtime.Environment;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.CallAnswer;
+import io.tenure.wire.Methods;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.io.BufferedReader;
@@ -122,12 +123,45 @@ final class ScriptTestHost {
         client.disconnect(socket);
         yield true;
       }
+      case "connectRaw" ->
+          client.raw.connect(
+              text(order, "target"),
+              members(order.get("headers"), text -> text),
+              order.get("subprotocols").valueStream().map(JsonNode::asString).toList());
+      case "sendRaw" -> sendRaw(order, client.raw.socket(socket));
+      case "describeRaw" -> describe(client.raw.socket(socket));
+      case "closeRaw" -> {
+        client.raw.socket(socket).close(order.get("code").asInt(), text(order, "reason"));
+        yield true;
+      }
       case "crashOwner" -> {
         client.crashOwner();
         yield true;
       }
       default -> obey(order);
     };
+  }
+
+  private static Object sendRaw(JsonNode order, TestRawSocket socket) {
+    Reply reply =
+        order.has("text")
+            ? socket.send(Methods.RAW_TEXT, ByteString.copyFromUtf8(text(order, "text")))
+            : socket.send(Methods.RAW_BYTES, ByteString.copyFrom(order.get("bytes").binaryValue()));
+    return reply.getStatus() == Status.OK ? true : reply;
+  }
+
+  private static Object describe(TestRawSocket socket) {
+    return Map.of(
+        "subprotocol",
+        socket.subprotocol(),
+        "messages",
+        socket.received.stream()
+            .map(it -> it instanceof String ? it : Map.of("bytes", it))
+            .toList(),
+        "code",
+        socket.closeCode(),
+        "reason",
+        socket.closeReason());
   }
 
   private static Reply call(JsonNode order, LocalClient client) {

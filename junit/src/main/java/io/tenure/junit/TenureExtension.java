@@ -241,24 +241,31 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
   }
 
   /**
-   * Moves the clock forward, and on the way runs each alarm at its time, and {@link #settle}s. An
-   * alarm whose code fails stops the clock there with an {@link ObjectFailedException}, and is
-   * retried by a later advance.
+   * Moves the clock forward, and on the way runs each alarm and timer at its time, and {@link
+   * #settle}s. An alarm whose code fails stops the clock there with an {@link
+   * ObjectFailedException}, and is retried by a later advance.
    */
   public synchronized void advance(Duration time) {
     Instant end = now.plus(time);
     for (int rung = 0; ; rung++) {
       settle();
       String next = cluster().nextToRingBy(end.toEpochMilli()).orElse(null);
-      if (next == null) {
+      long timerMillis = cluster.loop.nextWallTaskMillis();
+      long dueMillis =
+          Math.min(
+              timerMillis, next == null ? Long.MAX_VALUE : cluster.stored(next).nextAlarmMillis());
+      if (dueMillis > end.toEpochMilli()) {
         break;
       } else if (rung == MAX_ALARMS_PER_ADVANCE) {
-        throw new IllegalStateException("alarms keep ringing; is one always set for the past?");
+        throw new IllegalStateException(
+            "alarms keep ringing, or timers running; is one always set for the past?");
       }
-      setTime(
-          Collections.max(
-              List.of(now, Instant.ofEpochMilli(cluster.stored(next).nextAlarmMillis()))));
-      cluster.ringAlarmsOf(next);
+      setTime(Collections.max(List.of(now, Instant.ofEpochMilli(dueMillis))));
+      if (dueMillis == timerMillis) {
+        cluster.runDueTimers();
+      } else {
+        cluster.ringAlarmsOf(next);
+      }
     }
     setTime(end);
   }

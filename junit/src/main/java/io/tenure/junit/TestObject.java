@@ -128,6 +128,22 @@ public final class TestObject<T extends DurableObject> {
     return valueOf(client.connect(parameters)).toStringUtf8();
   }
 
+  /** Opens a raw socket, which the object may refuse with a {@link Rejected}. */
+  public TestRawSocket connectRaw() {
+    return connectRaw("/", Map.of(), List.of());
+  }
+
+  /**
+   * The same, with what {@code onConnect} is to see.
+   *
+   * @param target the path after the object's name, and perhaps a query, as in "/sync?user=ann"
+   */
+  public TestRawSocket connectRaw(
+      String target, Map<String, String> headers, List<String> subprotocols) {
+    return client.raw.socket(
+        valueOf(client.raw.connect(target, headers, subprotocols)).toStringUtf8());
+  }
+
   /** Makes a call on a socket, as in {@code callOn(socket, () -> room.call(Room::leave))}. */
   public <R> R callOn(String socketId, Supplier<R> call) {
     return client.callOn(socketId, call);
@@ -218,7 +234,7 @@ public final class TestObject<T extends DurableObject> {
     return valueOf(client.call(method, arguments));
   }
 
-  private static ByteString valueOf(Reply reply) {
+  static ByteString valueOf(Reply reply) {
     if (reply.getStatus() == Status.OK) {
       return reply.getValue();
     } else if (Replies.answerIn(reply)

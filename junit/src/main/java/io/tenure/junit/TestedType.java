@@ -7,6 +7,7 @@ import io.tenure.api.Rejected;
 import io.tenure.host.turn.Turn;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Exposure;
+import io.tenure.runtime.InstanceLife;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
@@ -60,6 +61,11 @@ final class TestedType implements ObjectType {
   @Override
   public boolean hasHook(String hook) {
     return hook.equals(UNDELIVERED_HOOK) || hook.equals(EFFECT_HOOK) || type.hasHook(hook);
+  }
+
+  @Override
+  public InstanceLife instanceLife() {
+    return type.instanceLife();
   }
 
   @Override
@@ -132,7 +138,8 @@ final class TestedType implements ObjectType {
       }
       var turn = (Turn) state;
       CallJournal journal = turn.callJournal();
-      for (int run = 1; run < test.runsPerTurn(); run++) {
+      int runs = type.instanceLife().isKept() ? 1 : test.runsPerTurn();
+      for (int run = 1; run < runs; run++) {
         Outcome discarded = instance.run(method, arguments, turn.fork());
         if (journal.wanted() != null) {
           return discarded;
@@ -145,6 +152,21 @@ final class TestedType implements ObjectType {
         noteIfHook(method, arguments, journal.checked(outcome));
       }
       return outcome;
+    }
+
+    @Override
+    public void discard() {
+      instance.discard();
+    }
+
+    @Override
+    public boolean isLost() {
+      return instance.isLost();
+    }
+
+    @Override
+    public long nextTimerMillis() {
+      return instance.nextTimerMillis();
     }
 
     private Outcome standInForHook(String hook, Failure failure) {
@@ -163,7 +185,7 @@ final class TestedType implements ObjectType {
         String failure = "%s of %s must not fail: %s".formatted(method, object, outcome);
         test.cluster()
             .hookRan(object, method, outcome instanceof Outcome.Returned ? null : failure);
-      } else if (method.equals(ALARM_HOOK) || method.equals(PRESENCE_HOOK)) {
+      } else if (Set.of(ALARM_HOOK, PRESENCE_HOOK, SOCKET_CLOSE_HOOK, TIMER).contains(method)) {
         test.cluster()
             .hookRan(
                 object,

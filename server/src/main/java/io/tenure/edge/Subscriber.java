@@ -47,6 +47,16 @@ public interface Subscriber {
     return ByteString.copyFromUtf8("{}");
   }
 
+  /** What the object's {@code onConnect} is told of it, as JSON. */
+  default ByteString connection(String id) {
+    String rest =
+        ",\"isRaw\":%b,\"isReadOnly\":%b,\"address\":\"\",\"path\":\"/\",\"headers\":{},\"subprotocols\":[]}"
+            .formatted(this instanceof RawSubscriber, caller().getReadOnly());
+    return ByteString.copyFromUtf8("{\"socket\":\"" + id + "\",\"parameters\":")
+        .concat(parameters())
+        .concat(ByteString.copyFromUtf8(rest));
+  }
+
   /** JSON that the object has sent to this subscriber in particular. */
   default void message(ByteString json) {}
 

@@ -16,6 +16,7 @@ import io.tenure.host.object.Tenancy;
 import io.tenure.host.object.Work;
 import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.host.reply.Replies;
+import io.tenure.host.rooms.RawCall;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.shard.ShardClient;
 import io.tenure.host.usage.HotObjects;
@@ -188,7 +189,8 @@ final class CallIntake {
       case Methods.DEAD_LETTERS -> new Work.DeadLetters();
       case Methods.QUERY_DATABASE -> new Work.QueryDatabase();
       case Methods.RESTORE -> new Work.Restore();
-      default -> Work.Invoke.METHOD;
+      default ->
+          Methods.isRaw(call.getMethod()) ? new Work.Raw(new RawCall(call)) : Work.Invoke.METHOD;
     };
   }
 

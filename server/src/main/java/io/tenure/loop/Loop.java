@@ -2,6 +2,7 @@ package io.tenure.loop;
 
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Runs tasks one at a time, in the order given. State that only its tasks touch needs no lock.
@@ -49,6 +50,11 @@ public interface Loop extends Executor {
 
   /** Runs the task no sooner than the delay. There is no cancelling: a task checks for itself. */
   void after(long delayNanos, Runnable task);
+
+  /** The same by the wall clock as it goes now. A test that sets that clock runs such tasks. */
+  default void atWallTime(long millis, Runnable task) {
+    after(TimeUnit.MILLISECONDS.toNanos(Math.max(0, millis - wallMillis())), task);
+  }
 
   /**
    * Runs periodic work again after about its period. A real loop may run it up to a tenth early, so

@@ -34,6 +34,9 @@ public record Arguments(
     Report report,
     List<String> strings,
     Reading reading) {
+  /** Those of every timer's turn, and of no other. */
+  public static final Arguments OF_TIMER = new Arguments(ByteString.EMPTY, /* fromQuery= */ false);
+
   /** Another object's jar may be older or newer than this one, so its arguments get more leeway. */
   public enum Reading {
     /** Every member of a record is required, unless it is an {@code Optional}. */
@@ -46,7 +49,17 @@ public record Arguments(
     AS_STORED,
 
     /** The same, and a turn that only another jar could run is put off instead of failing. */
-    AS_STORED_OR_LATER
+    AS_STORED_OR_LATER,
+    /** They are no JSON, but a raw socket's message. */
+    RAW,
+    /**
+     * The same from a token that may only read. Its turn may use sockets, and write nothing else.
+     */
+    RAW_FROM_READER;
+
+    public boolean isRaw() {
+      return this == RAW || this == RAW_FROM_READER;
+    }
   }
 
   public Arguments(

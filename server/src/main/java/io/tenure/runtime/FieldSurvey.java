@@ -5,6 +5,7 @@ import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
 import io.tenure.api.Effect;
+import io.tenure.api.Json;
 import io.tenure.api.spi.ObjectContext;
 import io.tenure.runtime.fields.DeclaredFields;
 import io.tenure.runtime.fields.GuardedState;
@@ -15,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ScheduledExecutorService;
 
 /**
  * Constructs an object on empty state, to learn its cells, maps and logs. Only its constructor
@@ -69,6 +71,22 @@ final class FieldSurvey extends UserObject {
   @Override
   public <E> DurableLog<E> log(String field, Type entryType, long keep) {
     return fields.add(super.log(field, entryType, keep));
+  }
+
+  @Override
+  public List<String> openSockets() {
+    return List.of();
+  }
+
+  @Override
+  public Optional<Json> attachmentOf(String socket) {
+    return Optional.empty();
+  }
+
+  /** Nothing ever runs its tasks. */
+  @Override
+  public ScheduledExecutorService turnScheduler() {
+    return new TurnScheduler(this, services().environment().clock());
   }
 
   @Override

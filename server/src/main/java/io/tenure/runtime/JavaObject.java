@@ -1,8 +1,11 @@
 package io.tenure.runtime;
 
+import com.google.protobuf.ByteString;
+import io.tenure.api.ClientCall;
 import io.tenure.api.Effect;
 import io.tenure.api.spi.ObjectContext;
 import io.tenure.payload.WebCalls;
+import io.tenure.runtime.binding.ArgumentMismatch;
 import io.tenure.runtime.binding.UserMethod;
 import io.tenure.runtime.fields.GuardedState;
 import io.tenure.runtime.loading.JarLoader;
@@ -12,7 +15,7 @@ import io.tenure.runtime.outgoing.Report;
 import java.util.ArrayDeque;
 
 /** An object whose code is a class in this JVM. */
-final class JavaObject extends UserObject {
+sealed class JavaObject extends UserObject permits KeptJavaObject {
 
   /** Null until a turn has constructed it. */
   private Object target;
@@ -28,28 +31,31 @@ final class JavaObject extends UserObject {
     Thread thread = Thread.currentThread();
     ClassLoader hostLoader = thread.getContextClassLoader();
     Throwable thrown = null;
+    boolean isSound = false;
     try {
       thread.setContextClassLoader(type().loader());
-      Object[] values =
-          arguments.report() == null
-              ? method.bind(arguments)
-              : new Object[] {argumentFor(arguments.report())};
+      Object[] values = valuesFor(method, methodName, arguments);
       beginRun(guarded, arguments);
       if (target == null) {
         construct(guarded);
       }
+      if (type().clientCalls != null) {
+        askClientCallHook(type().clientCalls.of(methodName, arguments), guarded);
+      }
       if (!method.readOnly()) {
-        guarded.allowWrites();
+        guarded.allowWritesOfCaller();
       } else if (methodName.equals(WebCalls.READ)) {
         guarded.noteGet();
       }
-      var returned = new Outcome.Returned(method.invoke(target, values, arguments));
+      var returned = new Outcome.Returned(method.invoke(receiverOf(methodName), values, arguments));
       if (guarded.fault() == null) {
         saveSql();
         return returned;
       }
     } catch (Throwable e) {
       thrown = e;
+      isSound =
+          leavesInstanceSound(guarded, e) && (target != null || e instanceof ArgumentMismatch);
     } finally {
       endRun();
       thread.setContextClassLoader(hostLoader);
@@ -58,12 +64,47 @@ final class JavaObject extends UserObject {
         Application.forgetOldClasses();
       }
     }
-    // Its plain fields may remember writes that are now rolled back.
-    target = null;
+    if (!isSound) {
+      // Its plain fields may remember writes that are now rolled back.
+      forgetTarget();
+    }
     if (type().loader() instanceof JarLoader loader && loader.noteIfClassIsBroken(thrown)) {
       return Outcome.notRun("its code has to be loaded afresh");
     }
     return failedRun(method.failures(), arguments, guarded, thrown);
+  }
+
+  private Object[] valuesFor(UserMethod method, String methodName, Arguments arguments) {
+    if (arguments.report() != null) {
+      return new Object[] {argumentFor(arguments.report())};
+    } else if (arguments.reading().isRaw()) {
+      ByteString message = arguments.json();
+      return new Object[] {
+        RawSocketUse.socketOf(arguments),
+        methodName.equals(ObjectType.TEXT_HOOK) ? message.toStringUtf8() : message.toByteArray()
+      };
+    }
+    return method.bind(arguments);
+  }
+
+  /** The call is null if no client has asked for the turn. */
+  private void askClientCallHook(ClientCall call, GuardedState guarded) throws Throwable {
+    if (call != null) {
+      guarded.noteClientCallHook(true);
+      var _ =
+          type()
+              .method(ObjectType.CLIENT_CALL_HOOK)
+              .invoke(target, new Object[] {call}, guarded.arguments());
+      guarded.noteClientCallHook(false);
+    }
+  }
+
+  Object receiverOf(String methodName) {
+    return target;
+  }
+
+  void forgetTarget() {
+    target = null;
   }
 
   @Override
@@ -99,7 +140,7 @@ final class JavaObject extends UserObject {
     return stored.key();
   }
 
-  private UserType type() {
+  final UserType type() {
     return (UserType) services();
   }
 }

@@ -25,6 +25,23 @@ public interface ObjectType {
   /** The same, with the {@code Report} of an effect as its arguments. */
   String EFFECT_HOOK = "onEffect(EffectResult)";
 
+  /** The same as {@link #CONNECT_HOOK}, for a raw socket. */
+  String RAW_CONNECT_HOOK = "onConnect(raw Connection)";
+
+  /** These two take a raw socket's message, which is all of their arguments. */
+  String TEXT_HOOK = "onText(String, String)";
+
+  String BYTES_HOOK = "onBytes(String, byte[])";
+
+  /** Runs like a method, with the arguments "socket", "code" and "reason". */
+  String SOCKET_CLOSE_HOOK = "onSocketClose(String, int, String)";
+
+  /** It has no turn of its own, but runs first in each turn that a client has asked for. */
+  String CLIENT_CALL_HOOK = "onClientCall(ClientCall)";
+
+  /** Runs the first timer of an instance that is {@linkplain InstanceLife kept}. */
+  String TIMER = "timer()";
+
   Set<String> methods();
 
   Set<String> readOnlyMethods();
@@ -46,6 +63,14 @@ public interface ObjectType {
   /** Takes one of the constants above, such as {@link #ALARM_HOOK}. */
   default boolean hasHook(String hook) {
     return false;
+  }
+
+  default boolean hasRawSockets() {
+    return hasHook(TEXT_HOOK) || hasHook(BYTES_HOOK);
+  }
+
+  default InstanceLife instanceLife() {
+    return InstanceLife.CACHE;
   }
 
   /**
@@ -100,6 +125,26 @@ public interface ObjectType {
   interface Instance {
     /** Runs the user's code, and lets nothing that it throws escape. */
     Outcome run(String method, Arguments arguments, TurnState state);
+
+    /** The host will not use it again. Its code may still be running, on another thread. */
+    default void discard() {}
+
+    /** Whether it may have further turns although its last has ended so, without returning. */
+    default boolean outlives(Outcome failure) {
+      return false;
+    }
+
+    /**
+     * For one that is kept: whether its plain fields are gone, or may hold what was rolled back.
+     */
+    default boolean isLost() {
+      return false;
+    }
+
+    /** For one that is kept: when its first timer is due, or {@link Long#MAX_VALUE}. */
+    default long nextTimerMillis() {
+      return Long.MAX_VALUE;
+    }
 
     /**
      * Reads what lies so many links from here, to bring it into the processor's cache. It runs none

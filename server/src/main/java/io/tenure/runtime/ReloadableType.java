@@ -59,6 +59,11 @@ final class ReloadableType implements ObjectType {
   }
 
   @Override
+  public InstanceLife instanceLife() {
+    return present.instanceLife();
+  }
+
+  @Override
   public Outcome runEffect(EffectRun run) {
     return present.runEffect(run);
   }

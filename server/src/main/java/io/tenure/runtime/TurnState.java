@@ -90,6 +90,10 @@ public interface TurnState {
 
   void send(SocketOutput output);
 
+  default RawSocketState rawSockets() {
+    throw new UnsupportedOperationException("this state has no host");
+  }
+
   /** Adds to the object's outbox, or throws {@link OutboxFull}. */
   void post(Outgoing item);
 

@@ -1,9 +1,11 @@
 package io.tenure.runtime;
 
+import com.google.protobuf.ByteString;
 import io.tenure.api.Caller;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
+import io.tenure.api.Json;
 import io.tenure.api.ObjectRef;
 import io.tenure.api.Rejected;
 import io.tenure.api.spi.ObjectContext;
@@ -25,6 +27,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ScheduledExecutorService;
 
 /**
  * The host's side of one of the user's objects in memory: all that its code can ask for, in any
@@ -67,6 +70,18 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
     if (sql != null) {
       sql.save(state);
     }
+  }
+
+  /**
+   * Whether a kept instance may go on after a run that has thrown this. A refusal that has changed
+   * nothing leaves no trace to be rolled back, and must not let one client end everybody's sockets.
+   */
+  protected final boolean leavesInstanceSound(GuardedState guarded, Throwable thrown) {
+    return type.instanceLife().isKept()
+        && (thrown instanceof Rejected || thrown instanceof ArgumentMismatch)
+        && guarded.fault() == null
+        && !guarded.hasOutput()
+        && (sql == null || !sql.hasWritten());
   }
 
   protected final void endRun() {
@@ -176,6 +191,23 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
     return Optional.of(state.arguments().callingObject()).filter(name -> !name.isEmpty());
   }
 
+  /** A call has its turn run again on a new instance, which lacks that turn's timer or socket. */
+  @SuppressWarnings("ReferenceEquality")
+  public final void requireMayCall() {
+    requireMethod("call another object");
+    if (state.arguments() == Arguments.OF_TIMER) {
+      throw state.remember(
+          new Violation("a timer may not call another object; send it a message instead"));
+    } else if (type.instanceLife() == InstanceLife.KEPT
+        && state.arguments().socket() != 0
+        && type.hasRawSockets()) {
+      throw state.remember(
+          new Violation(
+              "a call of another object replaces the instance, and that closes its raw sockets."
+                  + " In a socket's turn, send a message instead, or have the type resume sockets"));
+    }
+  }
+
   protected final void requireMethod(String action) {
     if (state().isConstructing()) {
       throw new Violation("a constructor may not " + action);
@@ -210,7 +242,7 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
   @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
   public <R> R call(
       ObjectRef<?> callee, Invocation call, Duration timeout, boolean isIndependent, String name) {
-    requireMethod("call another object");
+    requireMayCall();
     return (R) type.invocations().call(state(), callee, call, timeout, isIndependent, name);
   }
 
@@ -279,6 +311,51 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
     var rejected =
         new Outcome.Rejected(Limits.shorten(why.getMessage()), why.code().orElse(""), "null");
     state().send(new SocketOutput.Close(List.of(socket), rejected));
+  }
+
+  @Override
+  public void closeSocket(String socket, int code, String reason) {
+    rawSockets().close(socket, code, reason);
+  }
+
+  public final RawSocketUse rawSockets() {
+    return new RawSocketUse(type, state());
+  }
+
+  @Override
+  public void sendText(Collection<String> sockets, String text) {
+    rawSockets().sendText(sockets, text);
+  }
+
+  @Override
+  public void sendBytes(Collection<String> sockets, byte[] bytes) {
+    rawSockets().send(sockets, /* isText= */ false, ByteString.copyFrom(bytes));
+  }
+
+  @Override
+  public List<String> openSockets() {
+    return rawSockets().open();
+  }
+
+  @Override
+  public void setAttachment(String socket, Object value) {
+    rawSockets().setAttachment(socket, value == null ? null : JsonEncoder.MESSAGES.encode(value));
+  }
+
+  @Override
+  public Optional<Json> attachmentOf(String socket) {
+    return Optional.ofNullable(rawSockets().attachmentOf(socket))
+        .map(json -> Json.parse(json.toStringUtf8()));
+  }
+
+  @Override
+  public void acceptSubprotocol(String subprotocol) {
+    rawSockets().acceptSubprotocol(subprotocol);
+  }
+
+  @Override
+  public ScheduledExecutorService turnScheduler() {
+    throw new Violation("an object that uses timers must be marked @KeepsInstance");
   }
 
   /** The maker of this object's fields, which may be used only while it is constructed. */

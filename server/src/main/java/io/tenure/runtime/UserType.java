@@ -2,6 +2,7 @@ package io.tenure.runtime;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import io.tenure.api.KeepsInstance;
 import io.tenure.runtime.binding.ArgumentMismatch;
 import io.tenure.runtime.binding.Exposures;
 import io.tenure.runtime.binding.UserMethod;
@@ -36,6 +37,10 @@ final class UserType implements TypeServices {
   private final TypeSql sql;
   private final Invocations invocations;
   private final Effects effects;
+  private final InstanceLife instanceLife;
+
+  /** Null unless the class has the hook that is told of those. */
+  final ClientCalls clientCalls;
 
   /** {@code siblings} are all the classes that were loaded with it, by their type names. */
   UserType(
@@ -55,7 +60,9 @@ final class UserType implements TypeServices {
       methods.put(method.getName(), new UserMethod(name, type, method));
     }
     exposure = Exposures.of(type);
-    mayHavePlainFields = PlainFields.mayBeIn(type);
+    KeepsInstance keeps = type.getAnnotation(KeepsInstance.class);
+    instanceLife = InstanceLife.of(keeps != null, keeps != null && keeps.resumesSockets());
+    mayHavePlainFields = instanceLife.isKept() || PlainFields.mayBeIn(type);
     methodNames = Set.copyOf(methods.keySet());
     readOnlyNames =
         methodNames.stream().filter(m -> methods.get(m).readOnly()).collect(toUnmodifiableSet());
@@ -65,6 +72,14 @@ final class UserType implements TypeServices {
             methods.put(hookName, new UserMethod(name, type, hook, hookName));
           }
         });
+    for (String hookName : ClientCalls.impliedHooks(methods::containsKey)) {
+      methods.put(
+          hookName, new UserMethod(name, type, Signatures.HOOKS.get(CONNECT_HOOK), hookName));
+    }
+    if (instanceLife.isKept()) {
+      methods.put(TIMER, KeptJavaObject.timerMethod(name));
+    }
+    clientCalls = methods.containsKey(CLIENT_CALL_HOOK) ? new ClientCalls(this) : null;
   }
 
   @Override
@@ -119,7 +134,12 @@ final class UserType implements TypeServices {
 
   @Override
   public Instance newInstance(String object) {
-    return new JavaObject(this, object);
+    return instanceLife.isKept() ? new KeptJavaObject(this, object) : new JavaObject(this, object);
+  }
+
+  @Override
+  public InstanceLife instanceLife() {
+    return instanceLife;
   }
 
   UserMethod method(String name) {

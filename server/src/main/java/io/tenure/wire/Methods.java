@@ -43,6 +43,17 @@ public final class Methods {
   /** An HTTP request to an object's handler that may write. */
   public static final String WEB_WRITE = "onRequest(WebRequest)";
 
+  /** Begins or resumes a lane's stream of raw sockets. See {@link RawCalls} for all these six. */
+  public static final String RAW_RESUME = "resumeRawSockets()";
+
+  /** Ends a stream whose sockets have all closed. */
+  public static final String RAW_END = "endRawSockets()";
+
+  public static final String RAW_CONNECT = "onConnect(raw Connection)";
+  public static final String RAW_TEXT = "onText(String, String)";
+  public static final String RAW_BYTES = "onBytes(String, byte[])";
+  public static final String RAW_CLOSE = "closeRawSocket()";
+
   private Methods() {}
 
   /** Whether it is one of those by which objects settle a transaction. They run no code. */
@@ -60,5 +71,13 @@ public final class Methods {
         || method.equals(DEAD_LETTERS)
         || method.equals(QUERY_DATABASE)
         || method.equals(RESTORE);
+  }
+
+  /** Whether it is one that an edge makes for raw sockets. */
+  public static boolean isRaw(String method) {
+    return switch (method) {
+      case RAW_TEXT, RAW_BYTES, RAW_CONNECT, RAW_CLOSE, RAW_RESUME, RAW_END -> true;
+      default -> false;
+    };
   }
 }

@@ -24,6 +24,15 @@ public final class SocketIds {
     return id.length() == 2 * Long.BYTES && id.chars().allMatch(HexFormat::isHexDigit);
   }
 
+  /** The reverse of {@link #format}, or 0 for any other text. */
+  public static long parseOrZero(String id) {
+    boolean isId = id.length() == 2 * Long.BYTES;
+    for (int i = 0; isId && i < id.length(); i++) {
+      isId = HexFormat.isHexDigit(id.charAt(i));
+    }
+    return isId ? HexFormat.fromHexDigitsToLong(id) : 0;
+  }
+
   /** The start of every id on this lane. Now and then two lanes have the same. */
   public static String prefixOf(Address lane) {
     return HexFormat.of().toHexDigits(tagOf(lane));

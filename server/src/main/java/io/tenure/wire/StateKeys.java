@@ -66,6 +66,15 @@ public final class StateKeys {
   public static final ByteString HAS_SENT_TO_SOCKETS =
       ByteString.copyFrom(new byte[] {(byte) 0xfd, 1});
 
+  /** Its value says how far the stream of each lane's raw sockets has got. */
+  public static final ByteString RAW_STREAMS = ByteString.copyFrom(new byte[] {(byte) 0xfd, 2});
+
+  /** The key of each raw socket's row is this and its id. */
+  public static final ByteString RAW_SOCKET = ByteString.copyFrom(new byte[] {(byte) 0xfd, 3});
+
+  /** The same for its attachment. */
+  public static final ByteString RAW_ATTACHMENT = ByteString.copyFrom(new byte[] {(byte) 0xfd, 4});
+
   /** Its value counts the closes of sockets. Every key after it is that of a recent close. */
   public static final ByteString CLOSED_SOCKETS = ByteString.copyFrom(new byte[] {(byte) 0xfe});
 

@@ -2,8 +2,10 @@ package io.tenure.simulation;
 
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Exposure;
+import io.tenure.runtime.InstanceLife;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.TurnState;
 import io.tenure.runtime.outgoing.EffectRun;
 import java.util.Optional;
 import java.util.Set;
@@ -38,6 +40,11 @@ record WatchedType(ObjectType type, Consumer<String> onTurn, Consumer<String> on
   }
 
   @Override
+  public InstanceLife instanceLife() {
+    return type.instanceLife();
+  }
+
+  @Override
   public Outcome runEffect(EffectRun run) {
     onTurn.accept(run.object());
     return type.runEffect(run);
@@ -51,13 +58,26 @@ record WatchedType(ObjectType type, Consumer<String> onTurn, Consumer<String> on
   @Override
   public Instance newInstance(String object) {
     Instance instance = type.newInstance(object);
-    return (method, arguments, state) -> {
-      if (state.lastEvent() > 0 || !readOnlyMethods().contains(method)) {
-        onTurn.accept(object);
-      } else {
-        onEmptyRead.accept(object);
+    return new Instance() {
+      @Override
+      public Outcome run(String method, Arguments arguments, TurnState state) {
+        if (state.lastEvent() > 0 || !readOnlyMethods().contains(method)) {
+          onTurn.accept(object);
+        } else {
+          onEmptyRead.accept(object);
+        }
+        return instance.run(method, arguments, state);
       }
-      return instance.run(method, arguments, state);
+
+      @Override
+      public boolean isLost() {
+        return instance.isLost();
+      }
+
+      @Override
+      public long nextTimerMillis() {
+        return instance.nextTimerMillis();
+      }
     };
   }
 }

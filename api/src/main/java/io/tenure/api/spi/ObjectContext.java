@@ -5,6 +5,7 @@ import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
 import io.tenure.api.Effect;
+import io.tenure.api.Json;
 import io.tenure.api.ObjectRef;
 import io.tenure.api.Rejected;
 import io.tenure.api.Sql;
@@ -16,6 +17,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
 
 /** The host's side of one {@link io.tenure.api.DurableObject}, which documents these methods. */
@@ -62,6 +64,22 @@ public interface ObjectContext {
   void sendTo(Collection<String> sockets, Object data);
 
   void closeSocket(String socket, Rejected why);
+
+  void sendText(Collection<String> sockets, String text);
+
+  void sendBytes(Collection<String> sockets, byte[] bytes);
+
+  void closeSocket(String socket, int code, String reason);
+
+  List<String> openSockets();
+
+  void setAttachment(String socket, Object value);
+
+  Optional<Json> attachmentOf(String socket);
+
+  void acceptSubprotocol(String subprotocol);
+
+  ScheduledExecutorService turnScheduler();
 
   void setAlarm(String name, Instant time);
 

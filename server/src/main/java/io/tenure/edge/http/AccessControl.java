@@ -36,7 +36,7 @@ public final class AccessControl {
   /** A browser cannot give a WebSocket headers, so it offers this and its token as subprotocols. */
   public static final String SUBPROTOCOL = "tenure";
 
-  private static final String SUBPROTOCOL_BEARER = "bearer.";
+  static final String SUBPROTOCOL_BEARER = "bearer.";
   private static final String BEARER = "Bearer ";
   private static final Set<String> PUBLIC_PATHS =
       Set.of("/healthz", SocketCheck.PATH, "/readyz", "/readyz/edge");

@@ -257,6 +257,13 @@ public final class Inputs {
     return objectOf(parameters);
   }
 
+  /** The same for a raw socket, of whose parameters Tenure reads only the token. */
+  static ByteString rawSocketParameters(Map<String, String> query) {
+    Map<String, String> parameters = new LinkedHashMap<>(query);
+    parameters.remove("access_token");
+    return objectOf(parameters);
+  }
+
   public static Map<String, String> parameters(String query) throws Refusal {
     Map<String, String> parameters = new LinkedHashMap<>();
     String[] pairs = query.replace('+', ' ').split("&", MAX_PARAMETERS + 1);

@@ -36,6 +36,28 @@ abstract sealed class OwedFrame {
     }
   }
 
+  /** A whole message, as it is. */
+  static final class Message extends OwedFrame {
+    private final byte kind;
+    private final ByteString payload;
+
+    Message(byte kind, ByteString payload) {
+      this.kind = kind;
+      this.payload = payload;
+    }
+
+    @Override
+    int size() {
+      return SocketWriter.headerSize(payload.size()) + payload.size();
+    }
+
+    @Override
+    void copyTo(ByteBuffer out) {
+      SocketWriter.putHeader(out, kind, payload.size());
+      payload.copyTo(out);
+    }
+  }
+
   /** The text of a frame up to its value. It may have a place for a number. */
   static final class Start {
     private final byte[] before;

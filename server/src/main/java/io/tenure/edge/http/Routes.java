@@ -117,6 +117,10 @@ final class Routes {
       serveObject(request, path, query, client);
       return;
     }
+    if (path.startsWith(RawSocket.PREFIX)) {
+      serveRawSocket(request, path, query, client);
+      return;
+    }
     if (otherProtocol.serves(uri)) {
       serveOtherProtocol(request, client);
       return;
@@ -321,6 +325,23 @@ final class Routes {
     socket.admitted(access.admitSocket(request, parameters, object, client.channel(), crypto));
     socket.setParameters(Inputs.socketParameters(parameters));
     socket.seated(edge.join(object, home, after, socket));
+  }
+
+  private void serveRawSocket(
+      FullHttpRequest request, String path, String query, HttpConnection client) throws Refusal {
+    String[] segments = path.substring(RawSocket.PREFIX.length()).split("/", 3);
+    if (segments.length < 2) {
+      throw Refusal.badRequest("the path is /v1/raw/{type}/{name}; write a slash in a name as %2F");
+    }
+    String object = clientsObject(segments[0], segments[1]);
+    Inputs.checkHandlersPath(RawSocket.pathIn(path));
+    String home = Inputs.home(request.headers().get(HOME, ""));
+    Lane edge = edge();
+    Map<String, String> parameters = Inputs.parameters(query);
+    var socket = new RawSocket(request, client, flusher);
+    socket.admitted(access.admitSocket(request, parameters, object, client.channel(), crypto));
+    socket.setParameters(Inputs.rawSocketParameters(parameters));
+    socket.seated(edge.join(object, home, OptionalLong.empty(), socket));
   }
 
   private void serveCall(

@@ -241,7 +241,7 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
       // and fail halfway if they closed the channel. It needs a codec, which it removes afterwards.
       pipeline.remove(RequestDecoder.class);
       pipeline.addAfter(pipeline.context(holding).name(), null, new HttpServerCodec());
-      new WebSocketServerHandshaker13(upgrade.uri(), SUBPROTOCOLS, decoding) {
+      new WebSocketServerHandshaker13(upgrade.uri(), subprotocols(), decoding) {
         @Override
         protected WebSocketFrameDecoder newWebsocketDecoder() {
           return holding.metered(new FrameDecoder(decoding, holding.throttle));
@@ -275,6 +275,19 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     }
     forgetRequest();
     connection = null;
+  }
+
+  /** Those on which it would agree, with commas between them, or null. */
+  String subprotocols() {
+    return SUBPROTOCOLS;
+  }
+
+  final RoomMember seat() {
+    return seat;
+  }
+
+  final boolean isListening() {
+    return isListening;
   }
 
   private void expired() {
@@ -351,7 +364,7 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     }
   }
 
-  private void hurryUnlessInCrowd() {
+  final void hurryUnlessInCrowd() {
     if (writer.waitsBehindCrowd() && seat.roomSize() <= Flusher.SOCKETS_PER_SLICE) {
       writer.hurry();
     }
@@ -383,6 +396,13 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   @Override
   public ByteString parameters() {
     return parameters;
+  }
+
+  @Override
+  public ByteString connection(String id) {
+    return upgrade == null
+        ? Subscriber.super.connection(id)
+        : Upgrade.describe(upgrade, this, id, channel, session.hasOwnCredential(upgrade));
   }
 
   @Override
@@ -534,7 +554,7 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   /** Under a flood most frames are refused, and parsing them would be most of what they cost. */
-  private boolean waitUnparsed(ByteBuf text) {
+  boolean waitUnparsed(ByteBuf text) {
     CallId id = CallFrame.leadingId(text);
     if (id != null) {
       countUnanswered(1);
@@ -796,7 +816,11 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (cause instanceof TooLongFrameException) {
-      writer.close(WebSocketCloseStatus.MESSAGE_TOO_BIG, "a call's arguments are at most 1 MiB");
+      writer.close(
+          WebSocketCloseStatus.MESSAGE_TOO_BIG,
+          this instanceof RawSocket
+              ? "a message is at most 1 MiB"
+              : "a call's arguments are at most 1 MiB");
     } else if (cause instanceof CorruptedWebSocketFrameException corrupt && !writer.isClosing()) {
       writer.closeNow(new CloseWebSocketFrame(corrupt.closeStatus()));
     } else {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.ByteString;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
@@ -70,6 +71,10 @@ final class SocketSession {
 
   CallerInfo caller() {
     return caller;
+  }
+
+  boolean hasOwnCredential(HttpRequest request) {
+    return access.hasOwnCredential(request);
   }
 
   void takeFromRate() throws Refusal {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
@@ -14,6 +15,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.tenure.edge.metering.Holding;
 import io.tenure.edge.metering.Holdings;
 import io.tenure.net.DirectSocket;
+import io.tenure.wire.RawCalls;
 import java.nio.ByteBuffer;
 
 /**
@@ -80,6 +82,12 @@ public final class SocketWriter {
   /** Something has been written to the pipeline since its last flush. */
   private boolean needsFlush;
 
+  /** Its protocol has no events, after which a client could resume. */
+  private boolean speaksOfReconnecting;
+
+  /** Null unless a close frame has been sent. */
+  private RawCalls.Closing sentClosing;
+
   /** Writes through {@code wire} go straight to the socket. */
   SocketWriter(ChannelHandlerContext wire, Flusher flusher, Holding holding, Runnable onDrained) {
     this.holding = holding;
@@ -137,6 +145,15 @@ public final class SocketWriter {
 
   public boolean isClosing() {
     return closing;
+  }
+
+  void speakOfReconnecting() {
+    speaksOfReconnecting = true;
+  }
+
+  /** What its close frame has said, or null. */
+  RawCalls.Closing closing() {
+    return sentClosing;
   }
 
   /** For a frame whose bytes a room shares. */
@@ -211,6 +228,15 @@ public final class SocketWriter {
     }
     writeAnySize(frame);
     return true;
+  }
+
+  /** Writes a whole message, or closes the socket if the edge has no room for it. */
+  void writeMessage(byte kind, ByteString message) {
+    if (message.size() <= Holdings.COPIED_BYTES) {
+      writeAnySize(new OwedFrame.Message(kind, message));
+    } else if (!writeLarge(header(kind, message.size(), 0).flip(), message, null)) {
+      closeAsTooSlow();
+    }
   }
 
   /**
@@ -377,15 +403,23 @@ public final class SocketWriter {
 
   /** The close frame follows what was written before it, so a slow reader still finds it. */
   public void close(WebSocketCloseStatus status, String reason) {
+    int advice = speaksOfReconnecting ? reason.indexOf("; resume ") : -1;
+    String told = advice < 0 ? reason : reason.substring(0, advice) + "; connect again";
+    close(new RawCalls.Closing(status.code(), told));
+  }
+
+  void close(RawCalls.Closing why) {
     // If there is no room for what is owed, this closes with the status that says so.
     flush();
     if (!closing) {
       closing = true;
-      sendLast(new CloseWebSocketFrame(status, reason));
+      ByteBuf payload = Unpooled.wrappedBuffer(why.toBytes().toByteArray());
+      sendLast(new CloseWebSocketFrame(true, 0, payload));
     }
   }
 
   private ChannelFuture sendLast(WebSocketFrame close) {
+    sentClosing = RawCalls.Closing.in(ByteString.copyFrom(close.content().nioBuffer()));
     Channel channel = wire.channel();
     var timeout =
         channel.eventLoop().schedule(() -> channel.close(), SECONDS_TO_READ_CLOSE, SECONDS);

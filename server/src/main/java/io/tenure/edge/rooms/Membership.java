@@ -2,6 +2,7 @@ package io.tenure.edge.rooms;
 
 import com.google.protobuf.ByteString;
 import io.tenure.edge.Code;
+import io.tenure.edge.RawSubscriber;
 import io.tenure.edge.Result;
 import io.tenure.wire.DirectMessage;
 import io.tenure.wire.Methods;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * A room's members by their ids, for an object that admits sockets or sends to particular ones.
@@ -20,6 +22,9 @@ import java.util.function.Consumer;
 final class Membership {
   /** What an object sends to a socket while it admits it has to wait for that socket's hello. */
   private static final int MAX_EARLY_MESSAGES = 16;
+
+  private static final Result NO_RAW_SOCKETS =
+      Result.refusal(Code.NOT_FOUND, "this type has no onText or onBytes, and so no raw sockets");
 
   private final Map<String, RoomMember> members = new HashMap<>();
 
@@ -34,14 +39,21 @@ final class Membership {
 
   private final Consumer<RoomMember> seat;
   private final Consumer<RoomMember> hurry;
+  private final Supplier<RawStream> rawStream;
 
   /** {@code seat} starts a member's events, and {@code hurry} gives it those that are waiting. */
-  Membership(Consumer<RoomMember> seat, Consumer<RoomMember> hurry) {
+  Membership(Consumer<RoomMember> seat, Consumer<RoomMember> hurry, Supplier<RawStream> rawStream) {
+    this.rawStream = rawStream;
     this.seat = seat;
     this.hurry = hurry;
   }
 
   void add(RoomMember member, boolean objectDecides) {
+    boolean isRaw = member.subscriber instanceof RawSubscriber;
+    if (isRaw && !objectDecides) {
+      member.subscriber.refused(NO_RAW_SOCKETS);
+      return;
+    }
     members.put(member.id(), member);
     if (!objectDecides) {
       seat.accept(member);
@@ -49,17 +61,16 @@ final class Membership {
     }
     applicants.put(member, new Early());
     ByteString arguments =
-        ByteString.copyFromUtf8(
-                "{\"connection\":{\"socket\":\"" + member.id() + "\",\"parameters\":")
-            .concat(member.subscriber.parameters())
-            .concat(ByteString.copyFromUtf8("}}"));
+        ByteString.copyFromUtf8("{\"connection\":")
+            .concat(member.subscriber.connection(member.id()))
+            .concat(ByteString.copyFromUtf8("}"));
     member.subscriber.countReferences(1);
-    member.call(
-        Methods.CONNECT,
-        arguments,
-        "",
-        member.subscriber.caller(),
-        result -> decided(member, result));
+    Consumer<Result> then = result -> decided(member, result);
+    if (isRaw) {
+      rawStream.get().admit(member, arguments, then);
+    } else {
+      member.call(Methods.CONNECT, arguments, "", member.subscriber.caller(), then);
+    }
   }
 
   void remove(RoomMember member) {

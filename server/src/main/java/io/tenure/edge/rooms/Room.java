@@ -55,8 +55,12 @@ public final class Room implements Subscription.Listener {
   private final UnusedNameWatch unusedNames;
   private final Runnable onClose;
   private final Set<RoomMember> joining = new LinkedHashSet<>();
-  private final Membership membership = new Membership(this::seat, this::hurry);
+  private final Membership membership = new Membership(this::seat, this::hurry, this::rawStream);
   private final Entrance entrance;
+
+  /** Null until a raw socket has come. */
+  private RawStream raw;
+
   private Subscription subscription;
   private long lastSubscriptionId;
 
@@ -109,15 +113,35 @@ public final class Room implements Subscription.Listener {
   }
 
   public RoomMember join(Subscriber subscriber, String home, OptionalLong after) {
-    long id = SocketIds.create(router.context.address(), router.context.random().nextLong());
-    var seat = new RoomMember(this, id, subscriber, home, after);
+    var seat = new RoomMember(this, newId(), subscriber, home, after);
     joining.add(seat);
     // Not within this call, so that the caller has its seat before it hears anything.
     router.context.loop().execute(this::proceed);
     return seat;
   }
 
+  private long newId() {
+    return SocketIds.create(router.context.address(), router.context.random().nextLong());
+  }
+
+  private RawStream rawStream() {
+    if (raw == null || raw.hasEnded()) {
+      raw = new RawStream(this, router.context.loop(), newId());
+      resumeRawSockets();
+    }
+    return raw;
+  }
+
+  void resumeRawSockets() {
+    if (raw != null && !raw.hasEnded() && calls.isSubscribed()) {
+      raw.resume();
+    }
+  }
+
   void leave(RoomMember seat) {
+    if (seat.raw instanceof RawStream.Seat socket) {
+      socket.left();
+    }
     joining.remove(seat);
     entrance.remove(seat);
     membership.remove(seat);
@@ -134,6 +158,9 @@ public final class Room implements Subscription.Listener {
     }
     if (joining.isEmpty() && feed.isEmpty() && entrance.isEmpty() && calls.isEmpty()) {
       closed = true;
+      if (raw != null) {
+        raw.abandon();
+      }
       unusedNames.remove(this);
       edgePresence.report();
       unsubscribe();
@@ -353,6 +380,12 @@ public final class Room implements Subscription.Listener {
         membership.mayHaveMissedMessages();
       }
       lastMessageNumber = events.getMessageNumber();
+    }
+    if (events.getDirectCount() > 0 && events.getDirectList().getFirst().getIsRaw()) {
+      if (raw != null) {
+        events.getDirectList().forEach(raw::take);
+      }
+      return;
     }
     if (events.getDirectCount() > 0) {
       events.getDirectList().forEach(membership::deliver);

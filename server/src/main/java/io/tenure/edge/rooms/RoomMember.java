@@ -54,6 +54,9 @@ public final class RoomMember {
   /** Its calls that wait for admission, or null. */
   WaitingClient waiting;
 
+  /** Null unless it is a raw socket that has asked for admission, or their stream. */
+  RawStream.Caller raw;
+
   private final Room room;
 
   // The room's, here so that a call need not fetch the room from memory.
@@ -145,6 +148,11 @@ public final class RoomMember {
       Consumer<Result> then) {
     var asked = new CallBody.Writer().method(method).key(key).arguments(arguments);
     call(asked, bytesArgument, caller, traceparent, Answerable.of(then), 0);
+  }
+
+  /** For a raw socket that has joined. Its messages apply once and in order, or it is closed. */
+  public void sendRaw(boolean isText, ByteString message) {
+    ((RawStream.Seat) raw).send(isText, message);
   }
 
   /** Whether some of its calls wait for admission. Any later ones will wait behind them. */

@@ -80,7 +80,21 @@ final class SocketCalls {
       call.seat.lastWriteSent = call.seat.lastWriteThatMayHaveRun;
       call.judgeMethod();
     }
-    unanswered().forEach(SocketCall::resend);
+    List<SocketCall> earlier = unanswered();
+    room.resumeRawSockets();
+    earlier.forEach(SocketCall::resend);
+  }
+
+  boolean isSubscribed() {
+    return subscription != null;
+  }
+
+  /** For a subscribed room: sends a call of its raw sockets' stream, past those that wait. */
+  void sendFirst(RoomMember stream, Invocation invocation, long tag) {
+    var call = new SocketCall(stream, invocation, stream.raw, tag);
+    if (router.calls.admit(call)) {
+      call.send();
+    }
   }
 
   void unsubscribed() {
@@ -99,14 +113,15 @@ final class SocketCalls {
 
   /**
    * The subscription has ended, but its host may still answer. A read with a write behind it can be
-   * resent only if that write has not run, so then the answers are worth waiting for.
+   * resent only if that write has not run, and a raw message only if it has not run itself. So then
+   * the answers are worth waiting for.
    */
   void settleAttempts() {
     if (awaitsAnswers()) {
       return;
     }
     List<SocketCall> all = unanswered();
-    if (all.stream().noneMatch(call -> call.wasTakenForARead && call.mayBeOvertaken())) {
+    if (all.stream().noneMatch(SocketCall::dependsOnAnswers)) {
       giveUpAttempts();
       return;
     }
@@ -200,7 +215,7 @@ final class SocketCalls {
     private boolean isAttemptAWrite;
 
     SocketCall(RoomMember seat, Invocation invocation, Answerable to, long tag) {
-      super(SocketCalls.this.router, invocation);
+      super(SocketCalls.this.router, invocation, /* isSentOnce= */ seat.raw != null);
       this.seat = seat;
       this.to = to;
       this.tag = tag;
@@ -314,7 +329,15 @@ final class SocketCalls {
       return later;
     }
 
+    private boolean dependsOnAnswers() {
+      return (wasTakenForARead && mayBeOvertaken()) || (seat.raw != null && hasAttemptOut());
+    }
+
     private void send() {
+      if (seat.raw != null && (mayHaveRun() || !seat.raw.wants(tag))) {
+        fail(Code.UNAVAILABLE, "the object has changed its owner; connect again");
+        return;
+      }
       Call.Builder attempt = beginAttemptIn(subscription).setSocket(seat.id);
       isAttemptAWrite = !isPlainRead;
       if (isAttemptAWrite) {

@@ -49,11 +49,16 @@ public abstract class PendingCall {
   private int lastShard;
 
   protected PendingCall(Router router, Invocation invocation) {
+    this(router, invocation, /* isSentOnce= */ false);
+  }
+
+  /** A call that is not sent again once it {@linkplain #mayHaveRun may have run} needs no key. */
+  protected PendingCall(Router router, Invocation invocation, boolean isSentOnce) {
     this.router = router;
     this.invocation = invocation;
     CallBody asked = invocation.body();
     this.heldBytes = asked.arguments().size();
-    this.isEdgeKey = !asked.hasKey() && invocation.mayWrite();
+    this.isEdgeKey = !asked.hasKey() && invocation.mayWrite() && !isSentOnce;
     this.body = isEdgeKey ? asked.withKey(router.calls.keys.next()) : asked;
   }
 
@@ -92,6 +97,10 @@ public abstract class PendingCall {
 
   public final boolean isFinished() {
     return finished;
+  }
+
+  protected final boolean mayHaveRun() {
+    return hasUnknownAttempt;
   }
 
   public final boolean hasAttemptOut() {

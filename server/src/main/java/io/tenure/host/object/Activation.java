@@ -12,7 +12,9 @@ import io.tenure.host.outbox.OutboxDispatcher;
 import io.tenure.host.outbox.OutboxOwner;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.rooms.HostPresence;
+import io.tenure.host.rooms.KeptInstance;
 import io.tenure.host.rooms.PresenceHook;
+import io.tenure.host.rooms.RawSockets;
 import io.tenure.host.rooms.RoomOwner;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.turn.Turn;
@@ -140,7 +142,8 @@ public final class Activation extends TimedResident
         || isLocked()
         || !attached.subscribers.isEmpty()
         || (attached.outbox != null && !attached.outbox.onlyWaitsForReceivers())
-        || (attached.presence != null && attached.presence.isAwaited()));
+        || (attached.presence != null && attached.presence.isAwaited())
+        || (attached.rawSockets != null && attached.rawSockets.isInUse()));
   }
 
   @Override
@@ -157,6 +160,37 @@ public final class Activation extends TimedResident
     attach().presence =
         attached.presence != null ? attached.presence : new HostPresence(this, null);
     return attached.presence;
+  }
+
+  /** Null unless the object has had any. */
+  RawSockets rawSocketsOrNull() {
+    return attached.rawSockets;
+  }
+
+  RawSockets rawSockets() {
+    attach().rawSockets = attached.rawSockets != null ? attached.rawSockets : new RawSockets(this);
+    return attached.rawSockets;
+  }
+
+  /** Comes before each run of a type that has raw sockets, or keeps its instance. */
+  void prepareRoomFor(Turn turn) {
+    if (live.instance() == null && hostedType().keepsInstance) {
+      live.setInstance(new KeptInstance(this, this::keptInstanceEnded));
+    }
+    if (attached.rawSockets != null) {
+      attached.rawSockets.showTo(turn);
+    }
+  }
+
+  private void keptInstanceEnded() {
+    if (attached.rawSockets != null) {
+      attached.rawSockets.instanceEnded();
+    }
+  }
+
+  @Override
+  public boolean isSubscribed(Subscriptions.Id id) {
+    return attached.subscribers.contains(id);
   }
 
   @Override
@@ -584,6 +618,9 @@ public final class Activation extends TimedResident
   public void unsubscribed(Subscriptions.Id id) {
     if (attached.presence != null) {
       attached.presence.unsubscribed(id);
+    }
+    if (attached.rawSockets != null) {
+      attached.rawSockets.unsubscribed(id);
     }
     attach().subscribers =
         attached.subscribers.stream().filter(other -> !other.equals(id)).toList();

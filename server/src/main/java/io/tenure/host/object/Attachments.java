@@ -4,6 +4,7 @@ import io.tenure.host.calls.Decisions;
 import io.tenure.host.calls.Participant;
 import io.tenure.host.outbox.OutboxDispatcher;
 import io.tenure.host.rooms.HostPresence;
+import io.tenure.host.rooms.RawSockets;
 import io.tenure.host.rooms.Subscriptions;
 import java.util.List;
 
@@ -19,6 +20,9 @@ final class Attachments {
 
   /** Null until presence is of use to somebody. */
   HostPresence presence;
+
+  /** Null unless the object has had raw sockets. */
+  RawSockets rawSockets;
 
   /** Null while the object's outbox is empty. */
   OutboxDispatcher outbox;

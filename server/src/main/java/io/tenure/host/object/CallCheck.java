@@ -79,6 +79,13 @@ public final class CallCheck {
     if (type instanceof UnknownType && (call.hasOrigin() || !Methods.isOperators(method))) {
       return unknownType(typeName);
     }
+    if (Methods.isRaw(method) && call.hasOrder() && !call.hasOrigin()) {
+      // What a token that only reads may do in a message's turn is decided there.
+      return type.hasRawSockets()
+          ? null
+          : Replies.error(
+              Status.NOT_FOUND, typeName + " has no onText or onBytes, and so no raw sockets");
+    }
     if (call.getOrigin().hasEnvelope() && (method.isEmpty() || method.contains("("))) {
       return Replies.error(Status.UNKNOWN_METHOD, "a message must name a method of its receiver");
     }

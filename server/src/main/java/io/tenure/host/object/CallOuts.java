@@ -121,7 +121,7 @@ final class CallOuts {
     } else if (hasReturned && !request.isReadOnly()) {
       step = activation.participant().addStep(origin, turn);
     }
-    if (reply.getStatus() != Status.OK || turn.deletesObject()) {
+    if (reply.getStatus() == Status.ABORTED || turn.deletesObject()) {
       live.discardInstance();
     }
     runner.finish(

@@ -5,9 +5,11 @@ import io.tenure.host.commit.CommitStream;
 import io.tenure.host.idempotency.Fingerprints;
 import io.tenure.host.idempotency.StrangersKeys;
 import io.tenure.host.idempotency.UsualSpelling;
+import io.tenure.host.rooms.RawSockets;
 import io.tenure.host.turn.ClosedSockets;
 import io.tenure.host.turn.StagedWrites;
 import io.tenure.host.turn.Turn;
+import io.tenure.runtime.SocketOutput;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallerKeys;
 import io.tenure.wire.Commit;
@@ -17,6 +19,7 @@ import io.tenure.wire.Keys;
 import io.tenure.wire.Methods;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
+import java.util.List;
 
 /**
  * The last part of a {@link TurnRunner}'s work: it sends a turn's commit, and has its output wait
@@ -36,7 +39,19 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
       long first = turn.lastEvent() - turn.events().size() + 1;
       events = Events.of(first, turn.events(), turn.deletesObject());
     }
+    RawSockets raw = activation.rawSocketsOrNull();
+    List<SocketOutput> direct =
+        raw == null
+            ? turn.socketOutputs()
+            : raw.committing(
+                turn,
+                request.work instanceof Work.Raw(var own) ? own : null,
+                record != null,
+                reply);
     int commitBytes = save(request, turn, record);
+    if (raw != null) {
+      raw.committed();
+    }
     reply.setTenancy(tenancy.id()).setEpoch(live.epoch);
     if (request.call.getOrigin().hasAge()) {
       reply.setAgeClockMillis(tenancy.shared.messaging().ageClock.nowMillis());
@@ -46,7 +61,7 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
         reply,
         tenancy,
         events,
-        turn.socketOutputs(),
+        direct,
         ClosedSockets.madeBy(turn),
         activation.subscribers(),
         commitBytes);

@@ -13,7 +13,8 @@ final class Forecasts {
    * @param latest that of the call which came before it, or null
    */
   static Forecast of(Request request, Activation activation, boolean isNext, Forecast latest) {
-    if (!(request.work instanceof Work.Invoke)
+    if (!(request.work instanceof Work.Invoke
+            || (request.work instanceof Work.Raw(var raw) && raw.isMessage()))
         || request.mistake() != null
         || activation.quarantineRefusal().isPresent()) {
       return null;
@@ -25,7 +26,7 @@ final class Forecasts {
             new Forecast.WaitingCall(
                 activation.object,
                 request.call.getMethod(),
-                request.arguments(),
+                request.work.arguments(request),
                 isNext ? activation.live().instance() : null,
                 isNext ? null : latest,
                 () ->

@@ -40,6 +40,8 @@ public final class HostedType {
   public final ObjectType code;
   final boolean hasPresenceHook;
   final boolean makesForecasts;
+  final boolean hasRawSockets;
+  final boolean keepsInstance;
 
   /** It is at most half full. A method lies at its hash, or in the next free place. */
   private final HostedMethod[] methods;
@@ -49,6 +51,8 @@ public final class HostedType {
     this.code = code;
     this.hasPresenceHook = code.hasHook(ObjectType.PRESENCE_HOOK);
     this.makesForecasts = code.makesForecasts();
+    this.hasRawSockets = code.hasRawSockets();
+    this.keepsInstance = code.instanceLife().isKept();
     this.methods = new HostedMethod[4 * Integer.highestOneBit(code.methods().size() + 1)];
     for (String each : code.methods()) {
       var method = new HostedMethod(name, code, each);

@@ -186,7 +186,22 @@ public final class LiveObject {
 
   /** Its plain fields may hold something that was rolled back. */
   void discardInstance() {
+    ObjectType.Instance old = instance;
     instance = null;
+    if (old != null) {
+      old.discard();
+    }
+  }
+
+  void setInstance(ObjectType.Instance kept) {
+    instance = kept;
+  }
+
+  /** A kept instance may have ended by itself, as with its process. */
+  void discardInstanceIfLost() {
+    if (instance != null && instance.isLost()) {
+      discardInstance();
+    }
   }
 
   /** Returns false if there was nothing to free. */

@@ -1,5 +1,6 @@
 package io.tenure.host.object;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.host.calls.TransactionRows;
 import io.tenure.host.commit.OutputGate;
@@ -8,6 +9,7 @@ import io.tenure.host.turn.Turn;
 import io.tenure.runtime.TurnState;
 import io.tenure.wire.Reply;
 import io.tenure.wire.RestoreHead;
+import io.tenure.wire.StateKeys;
 import io.tenure.wire.Status;
 
 /** Finishes what an object's earlier owners, or an operator's restore, have left to be done. */
@@ -43,7 +45,9 @@ final class Recovery {
    */
   void recover() {
     Turn look = live.newTurn();
+    ByteString rawStreams;
     try {
+      rawStreams = activation.type().hasRawSockets() ? look.get(StateKeys.RAW_STREAMS) : null;
       live.isBeingRestored = new RestoreRows(look).isDecided();
       TransactionRows.recover(activation, look);
     } catch (RestoreRows.Damaged _) {
@@ -57,6 +61,9 @@ final class Recovery {
       return;
     }
     live.isRecovered = true;
+    if (rawStreams != null) {
+      activation.rawSockets().recover(rawStreams);
+    }
     if (activation.isLocked()) {
       runner.woundWait().endCallsOf(activation.participant().holder());
     }

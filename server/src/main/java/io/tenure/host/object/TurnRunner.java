@@ -221,6 +221,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   }
 
   private Start prepare(Request request, Turn turn) {
+    if (request.hostedType().keepsInstance) {
+      live.discardInstanceIfLost();
+    }
     Start start =
         mayBeRepeat(request) && !request.isInMidTurn() ? repeats().answerTo(request, turn) : null;
     start = start != null ? start : request.work.prepare(request, activation, turn);
@@ -250,11 +253,15 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       turn.follow(upkeep);
     }
     boolean isOnUsedInstance = live.instance() != null;
+    HostedType type = request.hostedType();
+    if (type.hasRawSockets || type.keepsInstance) {
+      activation.prepareRoomFor(turn);
+    }
     Supplier<Outcome> code =
         readsSavedState() ? savedState.code(turn) : request.work.code(request, activation, turn);
     Turns turns = tenancy.shared.turns();
     Ticket.Mode mode = Ticket.Mode.ORDINARY;
-    if (misses >= MOST_RESTARTS && turns.canWait() && !readsSavedState()) {
+    if ((misses >= MOST_RESTARTS || type.keepsInstance) && turns.canWait() && !readsSavedState()) {
       waitThroughLoop(request, turn, /* isUpkeep= */ false);
       mode = Ticket.Mode.WAITING;
     }
@@ -495,7 +502,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (outcome instanceof Outcome.Harmed harm && !(request.work instanceof Work.QueryDatabase)) {
       activation.strike(harm, turn);
     }
-    if (!hasReturned) {
+    if (!hasReturned && !mayKeepInstanceAfter(request, outcome)) {
       live.discardInstance();
     }
     if (request.call.getOrigin().hasCallNumber()) {
@@ -515,6 +522,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         isRecorded ? CallRecords.of(request, reply, activation.wallMillis()) : null,
         reply,
         outcome);
+  }
+
+  private boolean mayKeepInstanceAfter(Request request, Outcome failure) {
+    return request.calls() == null && live.instance() != null && live.instance().outlives(failure);
   }
 
   /**

@@ -8,6 +8,7 @@ import io.tenure.host.idempotency.UsualSpelling;
 import io.tenure.host.outbox.DeadLetterWork;
 import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.host.reply.Replies;
+import io.tenure.host.rooms.RawCall;
 import io.tenure.host.turn.ClosedSockets;
 import io.tenure.host.turn.OutboxAllowance;
 import io.tenure.host.turn.Turn;
@@ -224,6 +225,34 @@ public sealed interface Work {
       if (request.senderCheck != null && !(outcome instanceof Outcome.Unavailable)) {
         request.senderCheck.answer(reply);
       }
+    }
+  }
+
+  /** A raw socket's admission, message or close, or the upkeep of its stream. */
+  record Raw(RawCall call) implements Work {
+    @Override
+    public Start prepare(Request request, Activation activation, Turn turn) {
+      Reply.Builder reply =
+          request.mistake() != null
+              ? request.mistake()
+              : call.prepare(activation, activation.rawSockets(), request.subscription(), turn);
+      if (reply != null) {
+        return Start.answer(reply);
+      }
+      return call.isConnect()
+          ? runOrPostpone(request, activation)
+          : runUnlessQuarantined(request, activation);
+    }
+
+    @Override
+    public Arguments arguments(Request request) {
+      return call.argumentsFrom(request.arguments());
+    }
+
+    @Override
+    public void record(
+        Request request, Activation activation, Turn turn, Outcome outcome, Reply.Builder reply) {
+      call.record(activation.rawSockets(), turn, outcome, reply);
     }
   }
 

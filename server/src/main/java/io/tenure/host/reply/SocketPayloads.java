@@ -16,6 +16,7 @@ public final class SocketPayloads {
     return switch (output) {
       case SocketOutput.Message message -> message.json();
       case SocketOutput.Close close -> Replies.of(close.why()).getValue();
+      case SocketOutput.Raw raw -> raw.frame();
     };
   }
 }

@@ -1,6 +1,9 @@
 package io.tenure.host.rooms;
 
+import io.tenure.host.commit.OutputGate;
 import io.tenure.host.turn.HostedObject;
+import io.tenure.runtime.ObjectType;
+import io.tenure.wire.MessageId;
 
 /** What subscriptions and presence need of the object that their sockets are connected to. */
 public interface RoomOwner extends HostedObject {
@@ -20,4 +23,14 @@ public interface RoomOwner extends HostedObject {
 
   /** Has the host let it go, once its running turn has ended. */
   void retire();
+
+  ObjectType type();
+
+  boolean isSubscribed(Subscriptions.Id id);
+
+  /** It is new for this host. */
+  MessageId nextId();
+
+  /** Lets the output go once all the object's commits so far are durable. */
+  void onceDurable(OutputGate.Output output);
 }

@@ -149,7 +149,10 @@ final class Trial {
                     trials.messaging.gate,
                     () -> instance.run(request.call.getMethod(), request.arguments(), turn))
                 : turn.callOff(),
-        outcome -> ran(request, outcome, turn),
+        outcome -> {
+          instance.discard();
+          ran(request, outcome, turn);
+        },
         () -> ran(request, Quarantine.UNSTOPPABLE, Turn.onEmptyState()));
   }
 

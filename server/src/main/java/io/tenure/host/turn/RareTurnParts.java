@@ -21,6 +21,8 @@ final class RareTurnParts {
 
   Set<KeyRange> clears = Set.of();
   List<SocketOutput> socketOutputs = List.of();
+  Set<Long> rawStreams = Set.of();
+  boolean isAdmittingRawSocket;
   List<Outgoing> posted = List.of();
   long postedBytes;
   OutboxAllowance outboxAllowance = OutboxAllowance.NEW_WORK;

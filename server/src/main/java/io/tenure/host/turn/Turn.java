@@ -9,6 +9,7 @@ import io.tenure.host.state.StateCache;
 import io.tenure.host.turn.TurnWrites.Write;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.RawSocketState;
 import io.tenure.runtime.SocketOutput;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Turns;
@@ -382,6 +383,30 @@ public final class Turn implements TurnState {
     } else if (context != null && !hasSentToSockets()) {
       put(StateKeys.HAS_SENT_TO_SOCKETS, ByteString.EMPTY);
     }
+    addOutput(output);
+  }
+
+  /** The object's code is to see the raw sockets of these streams. */
+  public void showRawSockets(Set<Long> streams) {
+    rare().rawStreams = streams;
+  }
+
+  public void markAsAdmittingRawSocket() {
+    rare().isAdmittingRawSocket = true;
+  }
+
+  @Override
+  public RawSocketState rawSockets() {
+    return new RawSocketRows(this, rare.rawStreams, rare.isAdmittingRawSocket);
+  }
+
+  /** Null unless the turn has written one. */
+  ByteString writtenValueOf(ByteString key) {
+    Write written = writes == null ? null : writes.find(key.toByteArray());
+    return written == null ? null : written.value;
+  }
+
+  void addOutput(SocketOutput output) {
     rare().socketOutputs = rare.socketOutputs.isEmpty() ? new ArrayList<>() : rare.socketOutputs;
     rare.socketOutputs.add(output);
   }
@@ -538,6 +563,8 @@ public final class Turn implements TurnState {
     copy.setOutboxAllowance(rare.outboxAllowance, rare.isOutboxAtStandstill);
     copy.replay(callJournal());
     copy.runFor(ids, context);
+    copy.showRawSockets(rare.rawStreams);
+    copy.rare().isAdmittingRawSocket = rare.isAdmittingRawSocket;
     return copy;
   }
 

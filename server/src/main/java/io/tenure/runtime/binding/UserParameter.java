@@ -232,7 +232,7 @@ final class UserParameter {
 
   private static JsonMapper mapperFor(Reading reading) {
     return switch (reading) {
-      case STRICT -> JsonMapping.ARGUMENTS;
+      case STRICT, RAW, RAW_FROM_READER -> JsonMapping.ARGUMENTS;
       case AS_WRITTEN -> JsonMapping.WRITTEN_ARGUMENTS;
       case AS_STORED, AS_STORED_OR_LATER -> JsonMapping.SENT_ARGUMENTS;
     };

@@ -3,6 +3,7 @@ package io.tenure.runtime.fields;
 import com.google.protobuf.ByteString;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Limits;
+import io.tenure.runtime.RawSocketState;
 import io.tenure.runtime.SocketOutput;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Violation;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -33,6 +35,7 @@ public final class GuardedState implements TurnState {
   private Arguments arguments;
 
   private boolean writable;
+  private boolean mayUseSockets;
   private String whoMayNotWrite = "a constructor or a @ReadOnly method";
   private boolean hasWrittenSinceDeletion;
 
@@ -108,6 +111,50 @@ public final class GuardedState implements TurnState {
 
   public void allowWrites() {
     writable = true;
+  }
+
+  /** The same, but a raw message whose token may only read may change nothing but sockets. */
+  public void allowWritesOfCaller() {
+    if (arguments.reading() == Arguments.Reading.RAW_FROM_READER) {
+      mayUseSockets = true;
+      whoMayNotWrite = "the message of a token that may only read";
+    } else {
+      writable = true;
+    }
+  }
+
+  /** The constructor has ended, and the hook that may refuse a client runs next. */
+  public void noteClientCallHook(boolean isRunning) {
+    whoMayNotWrite = isRunning ? "onClientCall" : "a constructor or a @ReadOnly method";
+  }
+
+  /** Whether the code has written, emitted or sent anything, apart from SQL. */
+  public boolean hasOutput() {
+    return tally != null;
+  }
+
+  public <T> T readRawSockets(Function<RawSocketState, T> read) {
+    try {
+      return read.apply(state.rawSockets());
+    } catch (Error e) {
+      throw remember(e);
+    }
+  }
+
+  /** The change writes or sends so many bytes. None of that makes the object exist. */
+  public void changeRawSockets(int bytes, Consumer<RawSocketState> change) {
+    boolean wasWritable = writable;
+    boolean hadWritten = hasWrittenSinceDeletion;
+    writable |= mayUseSockets;
+    try {
+      admitWrite(bytes);
+      change.accept(state.rawSockets());
+    } catch (Error e) {
+      throw remember(e);
+    } finally {
+      writable = wasWritable;
+      hasWrittenSinceDeletion = hadWritten;
+    }
   }
 
   public boolean isWritable() {
@@ -283,6 +330,7 @@ public final class GuardedState implements TurnState {
           case SocketOutput.Message message -> message.json().size();
           case SocketOutput.Close close ->
               close.why().detail().length() + close.why().code().length();
+          case SocketOutput.Raw raw -> raw.frame().size();
         });
     output.sockets().forEach(socket -> admitWrite(socket.length()));
     try {

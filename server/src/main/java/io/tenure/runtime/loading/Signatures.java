@@ -27,21 +27,18 @@ import java.util.stream.Stream;
 public final class Signatures {
   /** The methods that a host calls by itself, by the names that it calls them. */
   public static final Map<String, Method> HOOKS =
-      Map.of(
-          ObjectType.PRESENCE_HOOK,
-          hookNamed("onPresence"),
-          ObjectType.ALARM_HOOK,
-          hookNamed("onAlarm"),
-          ObjectType.CONNECT_HOOK,
-          hookNamed("onConnect"),
-          ObjectType.UNDELIVERED_HOOK,
-          hookNamed("onUndelivered"),
-          ObjectType.EFFECT_HOOK,
-          hookNamed("onEffect"),
-          WebCalls.WRITE,
-          hookNamed("onRequest"),
-          WebCalls.READ,
-          hookNamed("onRequest"));
+      Map.ofEntries(
+          Map.entry(ObjectType.PRESENCE_HOOK, hookNamed("onPresence")),
+          Map.entry(ObjectType.ALARM_HOOK, hookNamed("onAlarm")),
+          Map.entry(ObjectType.CONNECT_HOOK, hookNamed("onConnect")),
+          Map.entry(ObjectType.UNDELIVERED_HOOK, hookNamed("onUndelivered")),
+          Map.entry(ObjectType.EFFECT_HOOK, hookNamed("onEffect")),
+          Map.entry(ObjectType.TEXT_HOOK, hookNamed("onText")),
+          Map.entry(ObjectType.BYTES_HOOK, hookNamed("onBytes")),
+          Map.entry(ObjectType.SOCKET_CLOSE_HOOK, hookNamed("onSocketClose")),
+          Map.entry(ObjectType.CLIENT_CALL_HOOK, hookNamed("onClientCall")),
+          Map.entry(WebCalls.WRITE, hookNamed("onRequest")),
+          Map.entry(WebCalls.READ, hookNamed("onRequest")));
 
   private Signatures() {}
 

@@ -21,7 +21,9 @@ final class Batch {
     ScriptForecast forecast = first;
     for (int i = 0; i < MOST_CALLS_OF_AN_OBJECT && hasRoom() && mayJoin(forecast); i++) {
       String object = forecast.call.object();
-      frame.add(forecast.type.name).add(forecast.method.name());
+      frame
+          .add(forecast.type.name)
+          .add(forecast.type.orderFor(forecast.method, forecast.call.arguments()));
       ScriptArguments.addTo(frame, forecast.method, forecast.call.arguments());
       frame.add(object.substring(object.indexOf('/') + 1)).add(i == 0 ? inputs : List.of());
       calls.add(forecast);
@@ -32,7 +34,8 @@ final class Batch {
   private static boolean mayJoin(ScriptForecast forecast) {
     return forecast != null
         && forecast.method.batching().isOn()
-        && forecast.call.arguments().json().isValidUtf8()
+        && (forecast.call.arguments().reading().isRaw()
+            || forecast.call.arguments().json().isValidUtf8())
         && forecast.call.mayRun().getAsBoolean();
   }
 

@@ -4,12 +4,15 @@ import com.google.protobuf.ByteString;
 import io.tenure.api.Failure;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.runtime.Arguments;
+import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.RawSocketUse;
 import io.tenure.runtime.binding.ArgumentMismatch;
 import io.tenure.runtime.binding.ArgumentText;
 import io.tenure.runtime.binding.ExactQuery;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.runtime.outgoing.Report;
+import java.util.Base64;
 import java.util.Objects;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -17,10 +20,15 @@ import tools.jackson.databind.node.ObjectNode;
 final class ScriptArguments {
   private ScriptArguments() {}
 
-  /** Adds two fields: how the JSON is to be read, and the JSON. */
+  /** Adds two fields: how the JSON is to be read and the JSON, or a raw socket and its message. */
   static Frame.Builder addTo(Frame.Builder frame, ScriptType.Method method, Arguments given) {
     Arguments arguments = ExactQuery.asJson(given);
-    if (method.isHandler()) {
+    if (arguments.reading().isRaw()) {
+      frame.add(RawSocketUse.socketOf(arguments));
+      return method.key().equals(ObjectType.TEXT_HOOK)
+          ? frame.add(arguments.json())
+          : frame.add(Base64.getEncoder().encodeToString(arguments.json().toByteArray()));
+    } else if (method.isHandler()) {
       return frame.add("strict").add(ScriptWeb.requestIn(arguments.json()));
     } else if (arguments.report() != null) {
       return frame.add("strict").add(jsonOf(arguments.report()));
@@ -38,7 +46,7 @@ final class ScriptArguments {
       return JsonMapping.VALUES.writeValueAsString(arguments.strings());
     }
     return switch (arguments.reading()) {
-      case STRICT, AS_WRITTEN -> "strict";
+      case STRICT, AS_WRITTEN, RAW, RAW_FROM_READER -> "strict";
       case AS_STORED, AS_STORED_OR_LATER -> "stored";
     };
   }

@@ -17,8 +17,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * An object whose code runs in a worker. Any worker can run its next turn, by constructing the
  * class afresh. The one that ran the last turn may still have the instance, with its plain fields.
  */
-final class ScriptObject extends UserObject {
-  private static final AtomicLong INSTANCE_NUMBERS = new AtomicLong();
+sealed class ScriptObject extends UserObject permits KeptScriptObject {
+  static final AtomicLong INSTANCE_NUMBERS = new AtomicLong();
 
   private final ScriptType type;
   private final ScriptFields fields;
@@ -71,6 +71,7 @@ final class ScriptObject extends UserObject {
       }
     } catch (Throwable e) {
       thrown = e;
+      runThrew(leavesInstanceSound(guarded, e) && !guarded.isConstructing());
     } finally {
       if (lastInputs == null) {
         keeper = null;
@@ -81,9 +82,17 @@ final class ScriptObject extends UserObject {
     return failedRun(method.failures(), arguments, guarded, thrown);
   }
 
-  private Outcome runOnWorker(ScriptRun run, ScriptType.Method method, Arguments arguments) {
-    var start = new Frame.Builder("turn").add(type.name).add(method.name());
-    ScriptArguments.addTo(start, method, arguments).add(name());
+  /** The run has thrown. It is sound if a kept instance can go on after that. */
+  void runThrew(boolean isSound) {}
+
+  /** The start of a turn's first frame, up to its arguments. */
+  final Frame.Builder startOf(ScriptType.Method method, Arguments arguments) {
+    return new Frame.Builder("turn").add(type.name).add(type.orderFor(method, arguments));
+  }
+
+  Outcome runOnWorker(ScriptRun run, ScriptType.Method method, Arguments arguments) {
+    Frame.Builder start = ScriptArguments.addTo(startOf(method, arguments), method, arguments);
+    start.add(name());
     List<String> inputs = fields.inputs();
     Worker worker = type.workers.take(method.title(), type.mayHavePlainFields() ? keeper : null);
     if (worker == null) {
@@ -146,7 +155,7 @@ final class ScriptObject extends UserObject {
     }
   }
 
-  private static Outcome withoutWorker(ScriptType.Method method) {
+  static Outcome withoutWorker(ScriptType.Method method) {
     return Outcome.notRun(method.title() + " did not run: no Node process is free");
   }
 
@@ -158,7 +167,7 @@ final class ScriptObject extends UserObject {
     return lastInputs;
   }
 
-  private Outcome outcomeOfDeath(Worker worker, ScriptType.Method method) {
+  final Outcome outcomeOfDeath(Worker worker, ScriptType.Method method) {
     Worker.Death death = worker.death();
     if (death == Worker.Death.KILLED) {
       return Outcome.notRun(method.title() + " was cut short: its Node process was killed");
@@ -171,10 +180,6 @@ final class ScriptObject extends UserObject {
 
   ScriptType type() {
     return type;
-  }
-
-  void requireMayCall() {
-    requireMethod("call another object");
   }
 
   ScriptFields fields() {

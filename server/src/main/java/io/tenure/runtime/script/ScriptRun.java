@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One run of a turn, as an exchange with its worker.
@@ -180,6 +181,20 @@ final class ScriptRun {
     switch (name) {
       case "construct" -> object.constructionBegins();
       case "method" -> beginMethod();
+      case "clientCall" -> {
+        state.setConstructing(false);
+        state.noteClientCallHook(true);
+      }
+      case "sendText" -> object.rawSockets().send(in.texts(), /* isText= */ true, in.utf8());
+      case "sendBytes" -> object.rawSockets().send(in.texts(), /* isText= */ false, in.decoded());
+      case "closeRawSocket" -> object.rawSockets().close(in.text(), in.number(), in.text());
+      case "openSockets" -> object.openSockets().forEach(answer::add);
+      case "attach" -> object.rawSockets().setAttachment(in.text(), in.flag() ? in.utf8() : null);
+      case "attachment" ->
+          Optional.ofNullable(object.rawSockets().attachmentOf(in.text())).ifPresent(answer::add);
+      case "acceptSubprotocol" -> object.acceptSubprotocol(in.text());
+      case "setTimer" -> ((KeptScriptObject) object).timers.set(in.number(), in.number());
+      case "clearTimer" -> ((KeptScriptObject) object).timers.clear(in.number());
       case "flush" -> {}
       case "now" -> answer.add(object.now().toEpochMilli());
       case "config" -> answer.add(object.config(in.text(), in.flag() ? in.text() : null));
@@ -209,8 +224,9 @@ final class ScriptRun {
 
   private void beginMethod() {
     state.setConstructing(false);
+    state.noteClientCallHook(false);
     if (!method.isReadOnly()) {
-      state.allowWrites();
+      state.allowWritesOfCaller();
     } else if (method.isHandler()) {
       state.noteGet();
     }

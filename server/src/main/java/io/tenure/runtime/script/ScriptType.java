@@ -1,13 +1,16 @@
 package io.tenure.runtime.script;
 
 import com.google.protobuf.ByteString;
+import io.tenure.api.ClientCall;
 import io.tenure.payload.WebCalls;
 import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.Arguments;
+import io.tenure.runtime.ClientCalls;
 import io.tenure.runtime.Environment;
 import io.tenure.runtime.Exposure;
 import io.tenure.runtime.Failures;
 import io.tenure.runtime.Forecast;
+import io.tenure.runtime.InstanceLife;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.ParameterForm;
@@ -38,17 +41,27 @@ final class ScriptType implements TypeServices {
           CONNECT_HOOK,
           UNDELIVERED_HOOK,
           EFFECT_HOOK,
+          TEXT_HOOK,
+          BYTES_HOOK,
+          SOCKET_CLOSE_HOOK,
+          CLIENT_CALL_HOOK,
           WebCalls.READ,
           WebCalls.WRITE);
 
   /**
    * A method or a hook.
    *
+   * @param key as the host calls it
    * @param name as the class has it
    * @param title such as "counter.add"
    */
   record Method(
-      String name, String title, boolean isReadOnly, Failures failures, Batching batching) {
+      String key,
+      String name,
+      String title,
+      boolean isReadOnly,
+      Failures failures,
+      Batching batching) {
     boolean isHandler() {
       return name.equals("onRequest");
     }
@@ -56,6 +69,7 @@ final class ScriptType implements TypeServices {
 
   final String name;
   final Workers workers;
+  final Keepers keepers;
 
   private final Environment environment;
   private final TypeSql sql;
@@ -68,6 +82,10 @@ final class ScriptType implements TypeServices {
   private final Exposure exposure;
   private final ScriptParameters parameters;
   private final boolean hasPlainFields;
+  private final InstanceLife instanceLife;
+
+  /** Null unless the class has the hook that is told of those. */
+  private final ClientCalls clientCalls;
 
   /** Empty if its bundle was built before shapes were recorded. */
   private final Optional<List<Place>> places;
@@ -92,7 +110,12 @@ final class ScriptType implements TypeServices {
     this.workers = workers;
     this.effects = effects;
     this.effectFailures = new Failures("an effect of " + name, System::nanoTime);
-    this.hasPlainFields = description.path("hasPlainFields").asBoolean(true);
+    this.keepers = workers.keepers;
+    JsonNode keeps = description.path("keepsInstance");
+    this.instanceLife =
+        InstanceLife.of(keeps.isObject(), keeps.path("resumesSockets").asBoolean(false));
+    this.hasPlainFields =
+        instanceLife.isKept() || description.path("hasPlainFields").asBoolean(true);
     this.methodNames = Set.copyOf(description.path("methods").propertyNames());
     this.readOnlyNames = methodsMarked("isReadOnly", description);
     methodNames.forEach(method -> add(method, method, readOnlyNames.contains(method)));
@@ -102,6 +125,13 @@ final class ScriptType implements TypeServices {
         add(hook, method, /* isReadOnly= */ hook.equals(WebCalls.READ));
       }
     }
+    for (String hook : ClientCalls.impliedHooks(methods::containsKey)) {
+      add(hook, "onConnect", /* isReadOnly= */ false);
+    }
+    if (instanceLife.isKept()) {
+      add(TIMER, TIMER, /* isReadOnly= */ false);
+    }
+    this.clientCalls = methods.containsKey(CLIENT_CALL_HOOK) ? new ClientCalls(this) : null;
     this.exposure =
         new Exposure(
             methodsMarked("isInternal", description),
@@ -125,7 +155,7 @@ final class ScriptType implements TypeServices {
     methods.put(
         key,
         new Method(
-            method, title, isReadOnly, new Failures(title, System::nanoTime), new Batching()));
+            key, method, title, isReadOnly, new Failures(title, System::nanoTime), new Batching()));
   }
 
   void setSiblings(
@@ -146,6 +176,19 @@ final class ScriptType implements TypeServices {
       throw new IllegalArgumentException(name + " has no method " + key);
     }
     return method;
+  }
+
+  /**
+   * What a worker is told to run. If onClientCall is to run first, "?r" or "?w" comes before it.
+   */
+  String orderFor(Method method, Arguments arguments) {
+    ClientCall call = clientCalls == null ? null : clientCalls.of(method.key, arguments);
+    return call == null ? method.name : (call.isReadOnly() ? "?r" : "?w") + method.name;
+  }
+
+  @Override
+  public InstanceLife instanceLife() {
+    return instanceLife;
   }
 
   @Override
@@ -259,13 +302,16 @@ final class ScriptType implements TypeServices {
   @Override
   public Forecast forecast(Forecast.WaitingCall call) {
     return methodNames.contains(call.method())
+            || (call.arguments().reading().isRaw() && hasHook(call.method()))
         ? ScriptForecast.of(this, method(call.method()), call)
         : null;
   }
 
   @Override
   public Instance newInstance(String object) {
-    return new ScriptObject(this, object);
+    return instanceLife.isKept()
+        ? new KeptScriptObject(this, object)
+        : new ScriptObject(this, object);
   }
 
   @Override

@@ -36,7 +36,7 @@ final class Workers {
    * A process inherits the priority of the thread that starts it, as a thread does, and that of a
    * slow turn's thread has been lowered. So all starts descend from this thread.
    */
-  private static final Executor STARTER =
+  static final Executor STARTER =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("node-starter").daemon().factory());
 
@@ -48,6 +48,8 @@ final class Workers {
     /** Its latest turn was slow, and cost the host a process. */
     boolean hasSpentWorker;
   }
+
+  final Keepers keepers = new Keepers(this);
 
   private final NodeProgram program;
 
@@ -81,6 +83,13 @@ final class Workers {
     if (worker != null) {
       worker.beginTurn();
     }
+    return worker;
+  }
+
+  /** Takes a worker out of the pool. Returns null if none is to be had just now. */
+  synchronized Worker takeForGood() {
+    Worker worker = awaitIdle(new Users());
+    startSpares(1);
     return worker;
   }
 
@@ -158,7 +167,7 @@ final class Workers {
     return worker;
   }
 
-  private static void setAwaitingHost(boolean isAwaiting) {
+  static void setAwaitingHost(boolean isAwaiting) {
     if (Thread.currentThread() instanceof TurnThread thread) {
       thread.setAwaitingHost(isAwaiting);
     }

@@ -118,6 +118,10 @@ public final class ObjectSql implements Sql {
     }
   }
 
+  public boolean hasWritten() {
+    return turn != null && turn.hasWritten();
+  }
+
   /** Drops what the turn has not saved. A later statement starts afresh. */
   public void close() {
     if (turn != null) {

@@ -82,6 +82,7 @@ final class OneNode implements NodeControls {
           Till.class,
           Depot.Letterbox.class,
           FailedAdmissionTest.Porter.class,
+          RawSocketTest.Parrot.class,
           StringsHeaderTest.Mirror.class);
 
   final ManualLoop loop = new ManualLoop();

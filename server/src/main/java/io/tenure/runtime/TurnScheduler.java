@@ -1,0 +1,191 @@
+package io.tenure.runtime;
+
+import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.AbstractExecutorService;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Delayed;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.RunnableFuture;
+import java.util.concurrent.RunnableScheduledFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs tasks as turns of one instance. Unlike the JDK's schedulers, it lets what a task throws fail
+ * that turn, whose writes must not be saved half done.
+ */
+final class TurnScheduler extends AbstractExecutorService implements ScheduledExecutorService {
+  private final UserObject object;
+  private final InstantSource clock;
+  private final Timers<Task<?>> timers;
+  private volatile boolean isShutDown;
+
+  TurnScheduler(UserObject object, InstantSource clock) {
+    this.object = object;
+    this.clock = clock;
+    this.timers = new Timers<>(clock);
+  }
+
+  private final class Task<V> extends FutureTask<V> implements RunnableScheduledFuture<V> {
+    /** It is 0 unless the task is repeated. */
+    private final long periodMillis;
+
+    /** Whether the period counts from when it was due, and not from when it has ended. */
+    private final boolean keepsRate;
+
+    private volatile long dueMillis;
+    private Throwable thrown;
+
+    Task(Callable<V> code, long periodMillis, boolean keepsRate) {
+      super(code);
+      this.periodMillis = periodMillis;
+      this.keepsRate = keepsRate;
+    }
+
+    void runAsTurn() throws Throwable {
+      timers.clear(this);
+      if (!isPeriodic()) {
+        run();
+      } else if (runAndReset() && !isShutDown) {
+        long lateMillis = keepsRate ? clock.millis() - dueMillis : 0;
+        dueMillis = timers.set(this, periodMillis - lateMillis);
+      }
+      if (thrown != null) {
+        throw thrown;
+      }
+    }
+
+    @Override
+    protected void setException(Throwable failure) {
+      thrown = failure;
+      super.setException(failure);
+    }
+
+    /** Its thread goes on to run other objects' turns, and so is never interrupted. */
+    @Override
+    public boolean cancel(boolean mayInterrupt) {
+      timers.clear(this);
+      return super.cancel(false);
+    }
+
+    @Override
+    public boolean isPeriodic() {
+      return periodMillis > 0;
+    }
+
+    @Override
+    public long getDelay(TimeUnit unit) {
+      return unit.convert(dueMillis - clock.millis(), TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public int compareTo(Delayed other) {
+      return Long.compare(getDelay(TimeUnit.MILLISECONDS), other.getDelay(TimeUnit.MILLISECONDS));
+    }
+  }
+
+  long nextMillis() {
+    return timers.nextMillis();
+  }
+
+  void runFirstDue() throws Throwable {
+    Task<?> task = timers.firstDue();
+    if (task != null) {
+      task.runAsTurn();
+    }
+  }
+
+  private <V> Task<V> add(Task<V> task, long delay, TimeUnit unit) {
+    var _ = object.state();
+    if (isShutDown) {
+      throw new RejectedExecutionException("the scheduler has been shut down");
+    }
+    task.dueMillis = timers.set(task, unit.toMillis(delay));
+    return task;
+  }
+
+  private Task<?> repeat(Runnable code, long delay, long period, TimeUnit unit, boolean keepsRate) {
+    if (period <= 0) {
+      throw new IllegalArgumentException("a period must be positive");
+    }
+    long periodMillis = Math.max(1, unit.toMillis(period));
+    return add(new Task<>(Executors.callable(code), periodMillis, keepsRate), delay, unit);
+  }
+
+  @Override
+  public <V> ScheduledFuture<V> schedule(Callable<V> code, long delay, TimeUnit unit) {
+    return add(new Task<>(code, 0, /* keepsRate= */ false), delay, unit);
+  }
+
+  @Override
+  public ScheduledFuture<?> schedule(Runnable code, long delay, TimeUnit unit) {
+    return schedule(Executors.callable(code), delay, unit);
+  }
+
+  @Override
+  public ScheduledFuture<?> scheduleAtFixedRate(
+      Runnable code, long delay, long period, TimeUnit unit) {
+    return repeat(code, delay, period, unit, /* keepsRate= */ true);
+  }
+
+  @Override
+  public ScheduledFuture<?> scheduleWithFixedDelay(
+      Runnable code, long delay, long pause, TimeUnit unit) {
+    return repeat(code, delay, pause, unit, /* keepsRate= */ false);
+  }
+
+  @Override
+  protected <V> RunnableFuture<V> newTaskFor(Callable<V> code) {
+    return new Task<>(code, 0, /* keepsRate= */ false);
+  }
+
+  @Override
+  protected <V> RunnableFuture<V> newTaskFor(Runnable code, V result) {
+    return newTaskFor(Executors.callable(code, result));
+  }
+
+  @Override
+  public void execute(Runnable code) {
+    var task = code instanceof Task<?> own ? own : (Task<?>) newTaskFor(code, null);
+    var _ = add(task, 0, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void shutdown() {
+    isShutDown = true;
+    timers.tasks().stream().filter(Task::isPeriodic).forEach(task -> task.cancel(false));
+  }
+
+  @Override
+  public List<Runnable> shutdownNow() {
+    isShutDown = true;
+    List<Task<?>> waiting = timers.tasks();
+    waiting.forEach(timers::clear);
+    return List.copyOf(waiting);
+  }
+
+  @Override
+  public boolean isShutdown() {
+    return isShutDown;
+  }
+
+  @Override
+  public boolean isTerminated() {
+    return isShutDown && timers.nextMillis() == Long.MAX_VALUE;
+  }
+
+  /** No task can run while the calling turn waits, so this does not wait. */
+  @Override
+  public boolean awaitTermination(long timeout, TimeUnit unit) {
+    return isTerminated();
+  }
+
+  @Override
+  public void close() {
+    var _ = shutdownNow();
+  }
+}

@@ -1,0 +1,110 @@
+package io.tenure.runtime.script;
+
+import com.google.protobuf.ByteString;
+import io.tenure.runtime.Arguments;
+import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.Outcome;
+import io.tenure.runtime.Timers;
+import io.tenure.runtime.TurnState;
+import java.io.IOException;
+
+/**
+ * An object whose instance stays in one worker, with its plain fields and its timers' callbacks.
+ */
+final class KeptScriptObject extends ScriptObject {
+  private static final Outcome NO_TIMER = new Outcome.Returned(ByteString.copyFromUtf8("null"));
+
+  /** By the numbers that the worker has given them. */
+  final Timers<Long> timers;
+
+  private final long number = INSTANCE_NUMBERS.incrementAndGet();
+
+  /** Null until its first turn. */
+  private volatile Keepers.Keeper keeper;
+
+  private volatile boolean isLost;
+  private boolean isDiscarded;
+
+  /** Whether the present run may have left something in the instance that is rolled back. */
+  private boolean isInDoubt;
+
+  KeptScriptObject(ScriptType type, String object) {
+    super(type, object);
+    this.timers = new Timers<>(type.environment().clock());
+  }
+
+  @Override
+  public Outcome run(String methodName, Arguments arguments, TurnState turnState) {
+    if (methodName.equals(ObjectType.TIMER) && timers.firstDue() == null) {
+      return NO_TIMER;
+    }
+    isInDoubt = false;
+    Outcome outcome = super.run(methodName, arguments, turnState);
+    if (isInDoubt && !(outcome instanceof Outcome.Returned)) {
+      isLost = true;
+    }
+    return outcome;
+  }
+
+  @Override
+  void runThrew(boolean isSound) {
+    isInDoubt &= !isSound;
+  }
+
+  @Override
+  Outcome runOnWorker(ScriptRun run, ScriptType.Method method, Arguments arguments) {
+    Frame.Builder start = startOf(method, arguments);
+    Long timer = method.key().equals(ObjectType.TIMER) ? timers.firstDue() : null;
+    if (timer == null) {
+      ScriptArguments.addTo(start, method, arguments);
+    } else {
+      start.add("strict").add(timer);
+    }
+    start.add(name()).add(number).add(fields().inputs());
+    Keepers.Keeper own = keeper != null ? keeper : settle(type().keepers.assign());
+    if (own == null || !own.take()) {
+      return withoutWorker(method);
+    }
+    try {
+      isInDoubt = true;
+      if (timer != null) {
+        timers.clear(timer);
+      }
+      own.sendDrops();
+      return run.runOn(own.worker, start);
+    } catch (IOException _) {
+      return outcomeOfDeath(own.worker, method);
+    } finally {
+      own.giveBack();
+    }
+  }
+
+  /** Returns null if there is no keeper, or the instance is not wanted any more. */
+  private synchronized Keepers.Keeper settle(Keepers.Keeper assigned) {
+    if (assigned != null && isDiscarded) {
+      assigned.drop(number);
+      return null;
+    }
+    keeper = assigned;
+    return assigned;
+  }
+
+  @Override
+  public synchronized void discard() {
+    if (!isDiscarded && keeper != null) {
+      keeper.drop(number);
+    }
+    isDiscarded = true;
+  }
+
+  @Override
+  public boolean isLost() {
+    Keepers.Keeper own = keeper;
+    return isLost || (own != null && !own.worker.isUsable());
+  }
+
+  @Override
+  public long nextTimerMillis() {
+    return timers.nextMillis();
+  }
+}

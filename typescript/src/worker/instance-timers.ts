@@ -1,0 +1,174 @@
+// The timers of an instance that is kept. Their callbacks stay here, and the host keeps their times
+// and gives each a turn. Only while the turn that has set one awaits something does it run as a real
+// timer, so that a method can still await a pause.
+
+import * as real from "node:timers";
+import { turns } from "./running.js";
+import type { Turn } from "./turn.js";
+
+/** The method for which the host asks when a timer is due. Its argument is the timer's number. */
+export const TIMER = "timer()";
+
+/** As in Node, which takes any other delay for 1. */
+const LONGEST_MILLIS = 2 ** 31 - 1;
+
+/** They lie above Node's own, since code may clear a timer by its number. */
+let lastNumber = 2 ** 48;
+
+const waiting = new Map<number, Timer>();
+
+/** What code gets in place of Node's `Timeout` or `Immediate`. */
+class Timer {
+  readonly number = ++lastNumber;
+  isCleared = false;
+  realTimer: NodeJS.Timeout | undefined;
+  #hasRef = true;
+
+  constructor(
+    readonly owner: InstanceTimers,
+    readonly callback: () => void,
+    readonly delayMillis: number,
+    readonly repeats: boolean,
+  ) {}
+
+  ref(): this {
+    this.#hasRef = true;
+    return this;
+  }
+
+  unref(): this {
+    this.#hasRef = false;
+    return this;
+  }
+
+  hasRef(): boolean {
+    return this.#hasRef;
+  }
+
+  refresh(): this {
+    if (!this.isCleared) {
+      this.owner.start(this);
+    }
+    return this;
+  }
+
+  close(): this {
+    this.isCleared = true;
+    this.owner.stop(this);
+    return this;
+  }
+
+  [Symbol.toPrimitive](): number {
+    return this.number;
+  }
+}
+
+export class InstanceTimers {
+  readonly #all = new Set<Timer>();
+  /** Those that have been started or stopped since the host was last told. */
+  readonly #changed = new Set<Timer>();
+  #isAwaiting = false;
+
+  start(timer: Timer): void {
+    waiting.set(timer.number, timer);
+    this.#all.add(timer);
+    this.#changed.add(timer);
+    if (this.#isAwaiting) {
+      this.#arm(timer);
+    }
+  }
+
+  stop(timer: Timer): void {
+    if (this.#all.delete(timer)) {
+      waiting.delete(timer.number);
+      this.#changed.add(timer);
+      disarm(timer);
+    }
+  }
+
+  /** It may have been cleared outside its instance's turns, of which the host has not heard. */
+  run(number: number): void {
+    const timer = waiting.get(number);
+    if (timer) {
+      if (timer.repeats) {
+        this.start(timer);
+      } else {
+        this.stop(timer);
+      }
+      timer.callback();
+    }
+  }
+
+  /** The running turn has returned a promise. */
+  beginAwaiting(): void {
+    this.#isAwaiting = true;
+    this.#changed.forEach((timer) => this.#all.has(timer) && this.#arm(timer));
+  }
+
+  #arm(timer: Timer): void {
+    disarm(timer);
+    timer.realTimer = real.setTimeout(() => this.run(timer.number), timer.delayMillis);
+  }
+
+  /** The turn is ending, and the host takes its timers over. Their delays count from now. */
+  handOver(turn: Turn): void {
+    const changed = [...this.#changed];
+    this.#changed.clear();
+    this.#isAwaiting = false;
+    changed.forEach(disarm);
+    for (const timer of changed) {
+      if (this.#all.has(timer)) {
+        turn.tell("setTimer", timer.number, timer.delayMillis);
+      } else {
+        turn.tell("clearTimer", timer.number);
+      }
+    }
+  }
+
+  /** The instance has ended. */
+  dropAll(): void {
+    this.#all.forEach((timer) => waiting.delete(timer.number));
+  }
+}
+
+function disarm(timer: Timer): void {
+  real.clearTimeout(timer.realTimer);
+  timer.realTimer = undefined;
+}
+
+/** Has to precede the project's modules, which may keep these functions in variables. */
+export function replaceTimerFunctions(): void {
+  for (const name of ["setTimeout", "setInterval", "setImmediate"] as const) {
+    replace(name, ([callback, ...rest], set) => {
+      const turn = turns.getStore();
+      const timers = turn?.isOpen ? turn.owner.timers : undefined;
+      if (!timers || typeof callback !== "function") {
+        return set();
+      }
+      const delayMillis = name === "setImmediate" ? 0 : delayIn(rest.shift());
+      const run = () => void callback.apply(timer, rest);
+      const timer: Timer = new Timer(timers, run, delayMillis, name === "setInterval");
+      timers.start(timer);
+      return timer;
+    });
+  }
+  for (const name of ["clearTimeout", "clearInterval", "clearImmediate"] as const) {
+    replace(name, ([given], clear) => {
+      const isNumber = typeof given === "number" || typeof given === "string";
+      const timer = isNumber ? waiting.get(Number(given)) : given;
+      return timer instanceof Timer ? void timer.close() : clear();
+    });
+  }
+}
+
+/** A proxy keeps the function's members, such as its form for `promisify`. */
+function replace(name: string, by: (args: unknown[], original: () => unknown) => unknown): void {
+  const apply = (original: () => unknown, self: unknown, args: unknown[]) =>
+    by(args, () => Reflect.apply(original, self, args));
+  Reflect.set(globalThis, name, new Proxy(Reflect.get(globalThis, name), { apply }));
+}
+
+function delayIn(given: unknown): number {
+  const millis = Number(given);
+  return millis >= 1 && millis <= LONGEST_MILLIS ? Math.trunc(millis) : 1;
+}

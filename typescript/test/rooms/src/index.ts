@@ -1,0 +1,134 @@
+import {
+  type ClientCall,
+  type Connection,
+  DurableObject,
+  keepsInstance,
+  readOnly,
+  Rejected,
+} from "tenure-objects";
+
+const sleep = (millis: number) => new Promise((resolve) => setTimeout(resolve, millis));
+
+export class Chat extends DurableObject {
+  protected override onConnect({ socket, parameters, path, headers, subprotocols }: Connection) {
+    if (!parameters.name) {
+      throw new Rejected("say who you are");
+    }
+    this.setAttachment(socket, { name: parameters.name });
+    if (subprotocols.includes("v2")) {
+      this.acceptSubprotocol("v2");
+      this.sendText(socket, `${path} ${headers["x-team"]}`);
+    }
+  }
+
+  protected override onText(socket: string, text: string) {
+    this.sendText(this.openSockets(), `${this.#nameOf(socket)}: ${text}`);
+    if (text === "spam") {
+      throw new Error("no spam");
+    }
+  }
+
+  protected override onBytes(socket: string, bytes: Uint8Array) {
+    this.sendBytes(socket, bytes.subarray(1));
+    this.closeSocket(socket, 4000, "that is all");
+  }
+
+  protected override onSocketClose(socket: string, code: number) {
+    this.sendText(this.openSockets(), `${this.#nameOf(socket)} left with ${code}`);
+  }
+
+  #nameOf(socket: string) {
+    return this.attachmentOf<{ name: string }>(socket)?.name;
+  }
+}
+
+@keepsInstance()
+export class Batcher extends DurableObject {
+  #ticks = this.cell("ticks", 0);
+  #unsent: string[] = [];
+  #flushing: NodeJS.Timeout | undefined;
+  #ticking = 0;
+
+  protected override onText(_socket: string, text: string) {
+    this.#unsent.push(text);
+    clearTimeout(this.#flushing);
+    this.#flushing = setTimeout(() => {
+      this.sendText(this.openSockets(), this.#unsent.splice(0).join(" "));
+    }, 100);
+  }
+
+  tick() {
+    this.#ticking = Number(setInterval(() => this.#ticks.update((n) => n + 1), 10));
+  }
+
+  stop() {
+    clearInterval(this.#ticking);
+  }
+
+  /** Nothing awaits this loop. */
+  countTo({ last }: { last: number }) {
+    void (async () => {
+      await Promise.resolve();
+      while (this.#ticks.update((n) => n + 1) < last) {
+        await sleep(1000);
+      }
+    })();
+  }
+
+  async pause() {
+    await sleep(5);
+    await new Promise(setImmediate);
+    return this.#ticks.update((n) => n + 1);
+  }
+
+  failLater() {
+    setTimeout(() => {
+      this.#ticks.set(-1);
+      throw new Error("as asked");
+    }, 10);
+  }
+
+  refuse({ writes }: { writes: boolean }) {
+    if (writes) {
+      this.#ticks.set(-1);
+    }
+    throw new Rejected("no");
+  }
+
+  @readOnly
+  ticks() {
+    return this.#ticks.get();
+  }
+}
+
+export class Heir extends Batcher {}
+
+@keepsInstance({ resumesSockets: true })
+export class Resuming extends Batcher {}
+
+export class Team extends DurableObject {
+  #admin = this.cell("admin", "ann");
+
+  protected override async onClientCall({ method, isReadOnly }: ClientCall) {
+    await Promise.resolve();
+    const who = this.caller()?.subject ?? "nobody";
+    if (who === "vandal") {
+      this.#admin.set(who);
+    } else if (who === "nobody" || (!isReadOnly && who !== this.#admin.get())) {
+      throw new Rejected(`${who} may not use ${method}`);
+    }
+  }
+
+  promote({ who }: { who: string }) {
+    this.#admin.set(who);
+  }
+
+  @readOnly
+  admin() {
+    return this.#admin.get();
+  }
+
+  protected override onRequest() {
+    return new Response(null, { status: 204 });
+  }
+}
