@@ -73,6 +73,15 @@ paths:
       responses:
         "101": {description: Upgraded.}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/raw/{type}/{name}:
+    get:
+      summary: Open a WebSocket that carries the object's own protocol. A further path may follow
+      parameters:
+        - $ref: "#/components/parameters/Type"
+        - $ref: "#/components/parameters/Name"
+      responses:
+        "101": {description: Upgraded.}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/http/{type}/{name}/{path}:
     description: Any request, for the object's own HTTP handler. See http.md.
     parameters:

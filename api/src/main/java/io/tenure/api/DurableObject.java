@@ -81,7 +81,7 @@ public abstract class DurableObject {
 
   /**
    * Who made the present call. It is empty if the edge asks for no tokens, for a message or a call
-   * from another object, and in hooks other than {@link #onConnect}. The constructor may not ask,
+   * from another object, and in hooks that no client has asked for. The constructor may not ask,
    * because it runs for whoever happens to come first.
    */
   protected final Optional<Caller> caller() {

@@ -38,6 +38,7 @@ public final class RawBatches {
   }
 
   /** It takes the first so many numbers. A large payload is not copied. */
+  @SuppressWarnings("EnumOrdinal") // No batch is stored, and new kinds go last.
   public static ByteString frame(Kind kind, long[] numbers, int count, ByteString payload) {
     ByteBuffer head = ByteBuffer.allocate(HEAD_BYTES + count * Long.BYTES);
     head.put((byte) kind.ordinal()).putInt(count).putInt(payload.size());
