@@ -45,6 +45,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -107,7 +108,8 @@ final class Node implements NodeControls {
     if (options.noDetours) {
       transport.forbidDetours();
     }
-    NettyLoop.of(links).allowPauses(transport::patienceNanos, /* servesClients= */ false);
+    NettyLoop.of(links)
+        .allowPauses(transport::patienceNanos, /* sharers= */ 1, /* servesClients= */ false);
     StallRecorder.start(folder.stallLog(), meters);
     TelemetryOptions telemetry = options.telemetry;
     traceExport = telemetry.traceExport(self);
@@ -171,7 +173,7 @@ final class Node implements NodeControls {
                     catchUp::isCatchingUp));
     code.ifPresent(it -> reloader.watch(it::reload));
     if (options.has(Role.STORE) || options.has(Role.COORDINATOR)) {
-      replicas = Optional.of(new ReplicaRoles(options, wiring, folder));
+      replicas = Optional.of(new ReplicaRoles(options, wiring, folder, sockets.serving));
     }
     CompletableFuture<String> refusal =
         membership.join(replicas, host, options.coordinator.awaitsRestore);
@@ -192,7 +194,8 @@ final class Node implements NodeControls {
       returningLoad =
           Optional.of(wiring.start(address, NettyLoop.of(sockets.links), ReturningLoad::new));
     }
-    warmUp.start(() -> areReplicasStarting() && !WarmUp.hasCoresToSpare(), this::callsSoFar);
+    warmUp.start(
+        () -> areReplicasStarting() && !WarmUp.hasCoresToSpare(), this::callsSoFar, servingLoops());
     log.info("{} runs in region {} as {}", options.id, options.region, wiring.self.getRolesList());
     // A removed edge may still have clients. A twin must not say another word.
     return refusal
@@ -254,6 +257,13 @@ final class Node implements NodeControls {
 
   private boolean areReplicasStarting() {
     return replicas.isPresent() && wiring.layout().canServe() && catchUp.isCatchingUp();
+  }
+
+  private List<Executor> servingLoops() {
+    List<Executor> loops = new ArrayList<>();
+    sockets.http.forEach(loops::add);
+    host.ifPresent(role -> loops.addAll(role.loops()));
+    return loops;
   }
 
   private double callsSoFar() {

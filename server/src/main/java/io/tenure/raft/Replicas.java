@@ -67,6 +67,7 @@ public final class Replicas implements Receiver, AutoCloseable {
       String node,
       Settings settings,
       Loop raftLoop,
+      LoopPool machineLoops,
       Function<Address, Outbox> outboxes,
       MapConfirmer mapConfirmer,
       Migration migration) {
@@ -81,7 +82,7 @@ public final class Replicas implements Receiver, AutoCloseable {
             outboxes.apply(Address.raft(node)),
             new Rocks(settings.folder(), settings.cacheBytes()),
             raftLoop,
-            new LoopPool(node + "-machine", Runtime.getRuntime().availableProcessors()),
+            machineLoops,
             background,
             new NodeLog(node, settings.folder(), raftLoop, background),
             new CheckpointSender(node),
@@ -89,6 +90,7 @@ public final class Replicas implements Receiver, AutoCloseable {
             migration,
             Inbox.newBudget(Runtime.getRuntime().maxMemory()),
             LogMemory.of(Runtime.getRuntime().maxMemory()),
+            new EntryCompany(raftLoop),
             new WriteCheck(settings.folder()),
             new Probation(),
             new AtomicBoolean());
