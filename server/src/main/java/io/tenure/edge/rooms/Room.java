@@ -442,7 +442,11 @@ public final class Room implements Subscription.Listener {
 
   @Override
   public boolean mayMove() {
-    return !asking && calls.isEmpty() && !hasSentToSockets && lastMessageNumber == 0;
+    return !asking
+        && calls.isEmpty()
+        && !hasSentToSockets
+        && lastMessageNumber == 0
+        && (raw == null || raw.hasEnded());
   }
 
   void unsubscribe() {
