@@ -95,6 +95,8 @@ We did not find the cause. Our guess is that the calls which hosts report are un
 Two faults of the leveller were found later, by reading, and `SharePlannerTest` shows both. It counted 30 s from the last time at which it had seen *all* of a region's shards level. So brief bursts at one shard after another added up, and so did any time in which it had not looked, as while a shard had no leader.
 It now has to see the same difference at the same shard throughout. We have not shown that these two explain the runs above, in which the room's own shard may also have been uneven by right.
 
+A later run on many machines showed a third. A host with stolen cores served under half of its calls for minutes, and the rest were refused. Its shards then looked idle, and were given shares. So a fall in a shard's calls now counts only as far as the cluster's refusals cannot explain it.
+
 ## Three sizes
 
 Two smaller clusters ran at the same time as the large one, on machines of four cores. They had 1.2 and 3 million objects, which is less than their share. At each size, the run at 1,333 came first after the storing.

@@ -33,6 +33,9 @@ That form, which judged by one moment after a second of lateness, still moved le
 
 A first form of probation ended once the node was four times quicker than at its worst. A throttled follower passes that, so it is now held to its heir's time.
 
+On many machines with stolen cores, a leader whose errands took 56 ms handed over to a replica 150 ms away, whose took 12, because the near one was slow too. That cost more than the slowness. So a farther heir must now save more than its further distance.
+The nearest is not held to its distance, since a leader whose errands take 90 ms may already serve only a small part of its load.
+
 ## The cost
 
 A busy group runs about five errands a second on each replica, and its leader probes each peer four times a second. A quiet group does neither.

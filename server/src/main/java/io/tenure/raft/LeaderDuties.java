@@ -255,7 +255,10 @@ final class LeaderDuties {
   private void makeWayIfSlow(long nowNanos) {
     boolean isFree = !relievers.isEmpty() && engine.raft.leads() && engine.term() == term;
     long errandNanos = isFree ? engine.errands.usualNanos() : 0;
-    ReplicaId heir = peers.quickerHeir(errandNanos, relievers, nowNanos).orElse(null);
+    ReplicaId heir =
+        peers
+            .quickerHeir(errandNanos, relievers, engine.raft::roundTripNanos, nowNanos)
+            .orElse(null);
     if (heir == null) {
       slowSpell.end(nowNanos);
     } else if (slowSpell.extend(errandNanos, nowNanos)) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** What a leader has learned by probing its peers during one term. It reads no clock. */
 final class PeerAnswers {
@@ -86,8 +87,13 @@ final class PeerAnswers {
   /**
    * Empty unless some candidate is fit, and its {@link Errands} take far less than this. Then it is
    * the first that is fit and about as quick, since a worse one would only have to hand over again.
+   * One that is farther away than another must also save more time than its distance adds.
    */
-  Optional<ReplicaId> quickerHeir(long errandNanos, List<ReplicaId> bestFirst, long nowNanos) {
+  Optional<ReplicaId> quickerHeir(
+      long errandNanos,
+      List<ReplicaId> bestFirst,
+      ToLongFunction<ReplicaId> roundTripNanos,
+      long nowNanos) {
     List<ReplicaId> timed =
         bestFirst.stream()
             .filter(
@@ -97,9 +103,13 @@ final class PeerAnswers {
                         .isPresent())
             .toList();
     long leastNanos = timed.stream().mapToLong(this::errandNanosOf).min().orElse(errandNanos);
+    long nearestNanos = timed.stream().mapToLong(roundTripNanos).min().orElse(0);
     return timed.stream()
         .filter(_ -> Errands.isFarSlower(errandNanos, leastNanos))
         .filter(peer -> !Errands.isFarSlower(errandNanosOf(peer), leastNanos))
+        .filter(
+            peer ->
+                errandNanos - errandNanosOf(peer) > roundTripNanos.applyAsLong(peer) - nearestNanos)
         .findFirst();
   }
 

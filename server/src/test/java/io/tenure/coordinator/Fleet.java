@@ -42,6 +42,10 @@ public final class Fleet {
 
   public ToIntFunction<Group> traffic = _ -> 0;
   public int cpuPercent = 60;
+
+  /** As one of the nodes reports it. */
+  int refusedPerSecond;
+
   boolean movesFinish = true;
   public boolean leadersLag;
   public int secondsPerMove = 3;
@@ -177,6 +181,10 @@ public final class Fleet {
     Map<String, Report.Builder> reports = new TreeMap<>();
     running.forEach((id, node) -> reports.put(id, Report.newBuilder().setNode(node)));
     reports.values().forEach(report -> report.getVitalsBuilder().setCpuPercent(cpuPercent));
+    reports.values().stream()
+        .limit(refusedPerSecond > 0 ? 1 : 0)
+        .forEach(
+            it -> it.getVitalsBuilder().getTrafficBuilder().setRefusedPerSecond(refusedPerSecond));
     if (layout.map().getDistancesCount() == 0) {
       reports.values().forEach(report -> report.addAllDistances(distances()));
     }

@@ -21,6 +21,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SharePlannerTest {
   private final ModelShards shards = new ModelShards();
@@ -222,6 +224,21 @@ class SharePlannerTest {
     fleet.run(100);
 
     assertThat(shards.partsMoved).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aShardServesFewerCallsThanItDid_itGetsMoreShares_unlessTheRestAreRefused(boolean refuses) {
+    found(4);
+    int slow = inA().getFirst().getId();
+    shards.calls = _ -> 10;
+    fleet.run(100);
+
+    shards.calls = part -> part.home() == slow ? 4 : 10;
+    fleet.refusedPerSecond = refuses ? 6 * Shares.COUNT : 0;
+    fleet.run(200);
+
+    assertThat(shards.partsMoved == 0).isEqualTo(refuses);
   }
 
   @Test

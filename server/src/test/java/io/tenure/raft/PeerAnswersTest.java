@@ -15,6 +15,7 @@ class PeerAnswersTest {
 
   private final PeerAnswers peers = new PeerAnswers(new ReplicaId("far", 0), 1, 0, 0);
   private long nowNanos;
+  private Map<ReplicaId, Integer> roundTripMillis = Map.of();
 
   @Test
   void homeIsSilent_theNextBestIsTheHeir() {
@@ -47,11 +48,24 @@ class PeerAnswersTest {
     assertThat(heirByErrandMillis(400, 0, 0)).isEmpty();
   }
 
+  @Test
+  void onlyTheFartherPeerIsQuick_itIsTheHeirIfThatSavesMoreThanItsDistance_orNoOtherCanLead() {
+    roundTripMillis = Map.of(HOME, 30, NEAR, 150);
+
+    assertThat(heirByErrandMillis(56, 50, 12)).isEmpty();
+    assertThat(heirByErrandMillis(200, 50, 12)).contains(NEAR);
+    assertThat(heirByErrandMillis(56, 0, 12)).contains(NEAR);
+  }
+
   private Optional<ReplicaId> heirByErrandMillis(long own, long home, long near) {
     Answer.Builder fit = Answer.newBuilder().setFitToLead(true);
     peers.heard(HOME, fit.setErrandNanos(Duration.ofMillis(home).toNanos()).build(), nowNanos);
     peers.heard(NEAR, fit.setErrandNanos(Duration.ofMillis(near).toNanos()).build(), nowNanos);
-    return peers.quickerHeir(Duration.ofMillis(own).toNanos(), List.of(HOME, NEAR), nowNanos);
+    return peers.quickerHeir(
+        Duration.ofMillis(own).toNanos(),
+        List.of(HOME, NEAR),
+        it -> Duration.ofMillis(roundTripMillis.getOrDefault(it, 0)).toNanos(),
+        nowNanos);
   }
 
   private Optional<ReplicaId> heirAfterSeconds(int seconds, Map<ReplicaId, Boolean> fitness) {

@@ -122,8 +122,14 @@ final class RegionLoads {
     holding.measure((double) sizes.getTotalBytes(), large);
   }
 
-  /** Takes a sample of the calls, from the reports of the hosts that serve each shard. */
-  void sampleCalls(Map<Integer, List<Report>> hostsByShard, long nowNanos) {
+  /**
+   * Takes a sample of the calls, from the reports of the hosts that serve each shard.
+   *
+   * @param refusedPerSecond in the whole cluster. A shard whose host is slow serves fewer calls
+   *     than it is sent, and must not be given more for that. So a fall counts only beyond this
+   */
+  void sampleCalls(
+      Map<Integer, List<Report>> hostsByShard, double refusedPerSecond, long nowNanos) {
     if (nowNanos - settledNanos < 0) {
       return;
     }
@@ -141,6 +147,7 @@ final class RegionLoads {
               }
             }
           }
+          total = Math.max(total, Math.min(holding.calls(), total + refusedPerSecond));
           double[] sample = holding.spread(total, hot);
           double[] calls = holding.callsPerSecond;
           Arrays.setAll(calls, it -> calls[it] + WEIGHT_OF_A_SAMPLE * (sample[it] - calls[it]));

@@ -258,8 +258,13 @@ public final class SharePlanner {
             hostsByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(host);
           }
         }
+        double refusedPerSecond =
+            freshReports()
+                .mapToDouble(it -> it.getVitals().getTraffic().getRefusedPerSecond())
+                .filter(it -> it > 0)
+                .sum();
         for (Region region : regions.values()) {
-          region.loads.sampleCalls(hostsByShard, nowNanos);
+          region.loads.sampleCalls(hostsByShard, refusedPerSecond, nowNanos);
           region.isAtRest = false;
         }
       }

@@ -315,6 +315,11 @@ public final class Raft {
     return saved;
   }
 
+  /** About the least that a leader has lately seen. 0 if it has not timed this peer. */
+  public long roundTripNanos(ReplicaId peer) {
+    return feedOf(peer) == null ? 0 : feedOf(peer).roundTripNanos;
+  }
+
   /** It includes the entries that are not on disk yet, since a peer may have acknowledged them. */
   public Outline log() {
     return log.outline;
