@@ -26,6 +26,11 @@ public final class LoopPool {
   /** A loop that has been ready for so long is worth the waking of another thread. */
   private static final long HELP_AFTER_NANOS = 600_000;
 
+  /** While help is rarely needed, it costs little to call it sooner. */
+  private static final long RARE_HELP_AFTER_NANOS = 150_000;
+
+  private static final long RARE_NANOS = Duration.ofMillis(10).toNanos();
+
   /** Busy threads look at the quiet loops' sockets about this often. */
   private static final long LOOK_NANOS = 250_000;
 
@@ -124,7 +129,9 @@ public final class LoopPool {
     loop = loop != null ? loop : ready.poll();
     if (loop != null) {
       lookIfDue(nowNanos);
-      if (hasWaited(HELP_AFTER_NANOS, nowNanos) && awake.get() < cores) {
+      boolean isRare = nowNanos - calledNanos > RARE_NANOS;
+      if (hasWaited(isRare ? RARE_HELP_AFTER_NANOS : HELP_AFTER_NANOS, nowNanos)
+          && awake.get() < cores) {
         callHelp(nowNanos);
       }
     }
