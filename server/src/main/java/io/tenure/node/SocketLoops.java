@@ -6,10 +6,12 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.tenure.loop.CpuLoad;
 import io.tenure.loop.LoopPool;
+import io.tenure.loop.TimeSlice;
 import io.tenure.net.NettyLoop;
 import io.tenure.net.Sockets;
 import io.tenure.runtime.scheduling.HostLoops;
 import io.tenure.wire.Role;
+import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +22,9 @@ import org.slf4j.LoggerFactory;
  */
 final class SocketLoops {
   private static final Logger log = LoggerFactory.getLogger(SocketLoops.class);
+
+  /** As long as a loop's turn. */
+  private static final Duration SLICE = Duration.ofMillis(1);
 
   final LoopPool serving;
   final int httpThreads;
@@ -34,16 +39,21 @@ final class SocketLoops {
     }
     CpuLoad.watch();
     httpThreads = options.has(Role.EDGE) ? options.edge.threads(options.cores) : 1;
-    // Netty keeps buffers for a thread only if it knows that they will be freed at its end.
     serving =
         HostLoops.newPool(
             "serve",
             Runtime.getRuntime().availableProcessors(),
-            FastThreadLocalThread::runWithFastThreadLocal);
+            SocketLoops::serve);
     // Without an edge the port is for health and metrics, which must answer whatever the load.
     http = newLoops("http", httpThreads, options.has(Role.EDGE));
     links = newLoops("links", 1, /* isShared= */ true).next();
     NettyLoop.of(links).goFirst();
+  }
+
+  private static void serve(Runnable work) {
+    TimeSlice.shorten(SLICE);
+    // Netty keeps buffers for a thread only if it knows that they will be freed at its end.
+    FastThreadLocalThread.runWithFastThreadLocal(work);
   }
 
   private EventLoopGroup newLoops(String name, int count, boolean isShared) {
