@@ -145,7 +145,7 @@ final class Feed {
     if (isProbing || !canBeContinued()) {
       probeIfDue(nowNanos);
     } else if (nextIndex <= lastIndex) {
-      long waitNanos = isAtEnd ? sentNanos + intervalNanos - nowNanos : 0;
+      long waitNanos = isAtEnd ? Slack.nextSendNanos(sentNanos, intervalNanos) - nowNanos : 0;
       if (waitNanos >= Slack.LEAST_WAIT_NANOS) {
         return waitNanos;
       }

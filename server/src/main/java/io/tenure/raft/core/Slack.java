@@ -19,6 +19,9 @@ final class Slack {
    */
   static final long MOST_NANOS = Duration.ofMillis(25).toNanos();
 
+  /** Groups measure the same distance a little differently. */
+  private static final long STEP_NANOS = Duration.ofMillis(4).toNanos();
+
   private Slack() {}
 
   /** How far apart appends to a voter may be: zero unless a nearer one is at least as far on. */
@@ -33,6 +36,19 @@ final class Slack {
       }
     }
     return voters.areChanging() ? 0 : Math.min(spareNanos / 2, MOST_NANOS);
+  }
+
+  /**
+   * When the append after this one is due. The moments are counted from the clock's zero, so the
+   * groups that have one peer in common share their packets and wake-ups, and its syncs.
+   */
+  static long nextSendNanos(long sentNanos, long intervalNanos) {
+    if (intervalNanos < STEP_NANOS) {
+      return sentNanos + intervalNanos;
+    }
+    long periodNanos = intervalNanos - intervalNanos % STEP_NANOS;
+    // An append may leave that much early, and then counts for the moment that it anticipates.
+    return (Math.floorDiv(sentNanos + LEAST_WAIT_NANOS, periodNanos) + 1) * periodNanos;
   }
 
   /** How long the leader's own sync may wait for further entries. */

@@ -67,6 +67,15 @@ class SlackTest {
     assertThat(Slack.sendIntervalNanos(far, feeds, joint)).isZero();
   }
 
+  @Test
+  void groupsHaveSentToOnePeerAtOtherTimes_theirNextAppendsAreDueTogether() {
+    assertThat(Slack.nextSendNanos(49 * MILLI, 25 * MILLI)).isEqualTo(72 * MILLI);
+    assertThat(Slack.nextSendNanos(66 * MILLI, 25 * MILLI - 300_000)).isEqualTo(72 * MILLI);
+    assertThat(Slack.nextSendNanos(72 * MILLI - 500_000, 25 * MILLI)).isEqualTo(96 * MILLI);
+    assertThat(Slack.nextSendNanos(-30 * MILLI, 25 * MILLI)).isEqualTo(-24 * MILLI);
+    assertThat(Slack.nextSendNanos(66 * MILLI, 0)).isEqualTo(66 * MILLI);
+  }
+
   private long sendIntervalNanos(Feed feed) {
     return Slack.sendIntervalNanos(feed, feeds, voters);
   }
