@@ -33,6 +33,7 @@ import org.rocksdb.RocksDBException;
  */
 final class SortedRun implements FamilyChanges, AutoCloseable {
   private static final String FOLDER_PREFIX = "run-";
+  private static final long READ_PIECE_BYTES = 4 << 20;
 
   private final Path folder;
   private final IdentityHashMap<ColumnFamilyHandle, TableFileWriter> files =
@@ -100,13 +101,18 @@ final class SortedRun implements FamilyChanges, AutoCloseable {
   /**
    * RocksDB's writer has the system forget the file's pages. But the newest rows are the likeliest
    * to be read, and a group's loop would then wait for the disk.
+   *
+   * <p>It reads the last piece first. Otherwise the system would read ahead by many megabytes at a
+   * time, and the log's syncs would queue behind those.
    */
   private static void readIntoMemory(Path file) throws IOException {
     try (var channel = FileChannel.open(file);
         var nowhere = FileChannel.open(Path.of("/dev/null"), StandardOpenOption.WRITE)) {
-      // Unlike a read, this copies nothing.
-      for (long at = 0, sent; (sent = channel.transferTo(at, Long.MAX_VALUE, nowhere)) > 0; ) {
-        at += sent;
+      for (long end = channel.size(); end > 0; ) {
+        long start = (end - 1) & -READ_PIECE_BYTES;
+        // Unlike a read, this copies nothing.
+        var _ = channel.transferTo(start, end - start, nowhere);
+        end = start;
       }
     }
   }
