@@ -41,6 +41,7 @@ import io.tenure.wire.Receiver;
 import io.tenure.wire.Shares;
 import io.tenure.wire.Unsubscribe;
 import io.tenure.wire.WakeUp;
+import io.tenure.wire.WayLost;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -306,6 +307,10 @@ public final class Host implements Receiver {
           shared
               .subscriptions()
               .pace(new Subscriptions.Id(from, pace.getSubscription()), pace.getEventsPerSecond());
+      case WayLost _ -> {
+        shared.subscriptions().endAllFrom(from);
+        admission.linkLost(from.node());
+      }
       case Echo echo -> admission.lag.returned(echo);
       case Ping _ when !isStarting -> context.outbox().send(from, answerToPing());
       default -> {}
@@ -363,8 +368,11 @@ public final class Host implements Receiver {
   }
 
   private ShardClient residenceOf(int shard) {
-    ShardClient shardClient =
-        residences.computeIfAbsent(shard, _ -> new ShardClient(shared, shard));
+    ShardClient shardClient = residences.get(shard);
+    if (shardClient == null) {
+      shardClient = new ShardClient(shared, shard);
+      residences.put(shard, shardClient);
+    }
     if (admission.isStopping()) {
       shardClient.leave();
     }

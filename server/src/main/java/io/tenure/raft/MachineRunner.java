@@ -18,11 +18,10 @@ import java.util.function.Function;
 
 /**
  * Runs a group's machines, one after another, on the group's own loop. Their entries, messages and
- * timers all run there, so they need no lock. The loops of all groups share as few threads as keep
- * up with them, and one that waits for its disk is soon left alone with its thread.
+ * timers all run there, so they need no lock. It shares its pool's threads with other loops, which
+ * soon get another if it waits for its disk.
  */
 final class MachineRunner implements Receiver, AutoCloseable {
-  private final LoopPool pool;
   private final CarriedLoop loop;
   private final Inbox inbox;
   private final Stopwatch working = new Stopwatch();
@@ -30,8 +29,8 @@ final class MachineRunner implements Receiver, AutoCloseable {
   private volatile Life life;
 
   MachineRunner(LoopPool pool, ByteBudget inboxBudget) {
-    this.pool = pool;
     loop = pool.newLoop();
+    loop.goFirst();
     inbox = new Inbox(loop, inboxBudget);
   }
 
@@ -40,7 +39,7 @@ final class MachineRunner implements Receiver, AutoCloseable {
     loop.execute(task);
   }
 
-  /** The loop's other tasks, and the other loops of its thread, get a turn before each run. */
+  /** The loop's other tasks, and the other loops of its pool, get a turn before each run. */
   EndOfPass afterOthers(Runnable work) {
     return new EndOfPass(loop, work);
   }
@@ -100,7 +99,6 @@ final class MachineRunner implements Receiver, AutoCloseable {
     Life current = life;
     if (current != null) {
       inbox.offer(message, () -> current.run(() -> current.machine.receive(from, message)));
-      pool.freeBlockedLoops();
     }
   }
 

@@ -41,7 +41,6 @@ final class Pump {
     }
     long waitNanos = raft.flush(nowNanos);
     engine.intake.noteWhatIsHeld();
-    engine.context.shared().machineLoops().freeBlockedLoops();
     if (waitNanos != Raft.NEVER && (!isAlarmSet || nowNanos + waitNanos - alarmNanos < 0)) {
       setAlarm(nowNanos + waitNanos, waitNanos);
     }
