@@ -27,6 +27,13 @@ final class ShareSurvey implements ShareReporter {
   /** The table may drop a read, which is then made again. */
   private static final long READ_AGAIN_NANOS = Duration.ofSeconds(8).toNanos();
 
+  /**
+   * A pass reads one snapshot, so that a shard which is slow to read does not seem to have grown
+   * more than the others. But a snapshot keeps dead rows, and a table that takes longer than this
+   * is too large to grow by much meanwhile.
+   */
+  private static final long SNAPSHOT_NANOS = Duration.ofMinutes(2).toNanos();
+
   /** A share is reported by itself if it has this many times the mean. */
   private static final int LARGE_FACTOR = 4;
 
@@ -67,6 +74,10 @@ final class ShareSurvey implements ShareReporter {
   /** Null unless a pass is under way. */
   private byte[] nextKey;
 
+  /** Null unless that pass has begun to read. */
+  private Snapshot snapshot;
+
+  private long snapshotNanos;
   private long dueNanos;
   private long revision;
   private long survey;
@@ -117,6 +128,14 @@ final class ShareSurvey implements ShareReporter {
     sizes = null;
     nextKey = null;
     reading = null;
+    dropSnapshot();
+  }
+
+  private void dropSnapshot() {
+    if (snapshot != null) {
+      snapshot.close();
+      snapshot = null;
+    }
   }
 
   void leaderChanged() {
@@ -141,17 +160,19 @@ final class ShareSurvey implements ShareReporter {
   private void readSlice() {
     var slice = new Slice();
     byte[] from = nextKey;
-    Snapshot snapshot = parts.table().snapshot();
+    if (snapshot == null || parts.loop().nanoTime() - snapshotNanos > SNAPSHOT_NANOS) {
+      dropSnapshot();
+      snapshot = parts.table().snapshot();
+      snapshotNanos = parts.loop().nanoTime();
+    }
+    Snapshot source = snapshot;
     reading = slice;
-    parts.loop().after(READ_AGAIN_NANOS, snapshot::close);
     parts
         .table()
         .readAside(
             () -> {
-              try (snapshot) {
-                if (snapshot.scanSlice(from, END_KEY, slice::add, cut -> slice.nextKey = cut)) {
-                  parts.loop().execute(() -> count(slice));
-                }
+              if (source.scanSlice(from, END_KEY, slice::add, cut -> slice.nextKey = cut)) {
+                parts.loop().execute(() -> count(slice));
               }
             });
   }
@@ -166,6 +187,7 @@ final class ShareSurvey implements ShareReporter {
     dueNanos = parts.loop().nanoTime();
     if (nextKey == null) {
       sizes = summary();
+      dropSnapshot();
     }
   }
 
