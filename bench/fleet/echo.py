@@ -1,8 +1,9 @@
 """What the network itself costs: small messages over TCP, which are sent straight back.
 
-Every machine calls a few others of its region, and one in each other region, at random moments."""
+Every machine calls a few others of each kind in its region, and one in each other region, at random moments."""
 
 import json
+import math
 import random
 import select
 import socket
@@ -12,7 +13,7 @@ import time
 from place import sleep_until
 from steps import begin_step
 
-NEAR_PEERS = 8
+NEAR_PEERS_OF_A_KIND = 4
 NEAR_SHARE = 0.8
 # When it was sent; when it was sent back, by the other machine's clock.
 _MESSAGE = struct.Struct("dd240x")
@@ -21,13 +22,17 @@ _MESSAGE = struct.Struct("dd240x")
 def start(place, options):
     """measures bare round trips; give --at five seconds or more from now"""
     folder = begin_step(place, options.name, options.at, options.at + options.seconds)
-    # Half the cores are enough for the interpreters, and the network needs some too.
-    processes = (place.me.whole_cores + 1) // 2
-    for number in range(processes):
-        rate = options.rate * place.me.cores / processes
-        file = folder / f"echo-{number}.json"
-        place.job(folder / f"echo-{number}").fork(lambda: _Echo(place).play(options, rate, file))
+    play(place, folder, options.at, options.seconds, options.rate)
     return f"in {options.at - time.time():.0f} s"
+
+
+def play(place, folder, at, seconds, rate_for_a_core):
+    # An interpreter manages some thousands a second, and the network needs cores too.
+    processes = min((place.me.whole_cores + 1) // 2, math.ceil(rate_for_a_core * place.me.cores / 1000))
+    for number in range(processes):
+        rate = rate_for_a_core * place.me.cores / processes
+        file = folder / f"echo-{number}.json"
+        place.job(folder / f"echo-{number}").fork(lambda: _Echo(place).play(at, seconds, rate, file))
 
 
 class _Echo:
@@ -39,10 +44,10 @@ class _Echo:
         self.listener = socket.create_server(("", place.me.echo_port), backlog=512, reuse_port=True)
         self.poller.register(self.listener, select.EPOLLIN)
 
-    def play(self, options, rate, file):
-        sleep_until(options.at - 2)
+    def play(self, at, seconds, rate, file):
+        sleep_until(at - 2)
         near, far = self._connect()
-        due, end = float(options.at), options.at + options.seconds
+        due, end = float(at), at + seconds
         while (now := time.time()) < end + 1:
             while due <= min(now, end):
                 lines = near if near and (random.random() < NEAR_SHARE or not far) else far
@@ -51,7 +56,7 @@ class _Echo:
             select.select([self.poller], [], [], max(0, due - time.time()) if due < end else 0.1)
             for descriptor, _ in self.poller.poll(0):
                 self._serve(descriptor)
-        file.write_text(json.dumps({r: _summary(each) for r, each in self.samples.items() if each}))
+        file.write_text(json.dumps({p: _summary(each) for p, each in self.samples.items() if each}))
 
     def _connect(self):
         """Peers are taken in a ring, so that all machines are called about equally."""
@@ -61,7 +66,10 @@ class _Echo:
             regions.setdefault(machine.region, []).append(machine)
         own = regions.pop(me.region)
         index = own.index(me)
-        near = (own[index + 1 :] + own[:index])[:NEAR_PEERS]
+        near = []
+        for kind in sorted({machine.kind for machine in own}):
+            ring = [machine for machine in own if machine.kind == kind and machine != me]
+            near += [ring[(index + step) % len(ring)] for step in range(len(ring))][:NEAR_PEERS_OF_A_KIND]
         far = [each[index % len(each)] for each in regions.values()]
         return [[self._dial(peer) for peer in peers] for peers in (near, far)]
 
@@ -69,14 +77,14 @@ class _Echo:
         line = socket.socket()
         line.setblocking(False)
         line.connect_ex((peer.host, peer.echo_port))
-        return self._watch(line, peer.region)
+        return self._watch(line, peer.id)
 
-    def _watch(self, line, region):
+    def _watch(self, line, peer):
         line.setblocking(False)
         line.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         # BBR would stall a busy line now and then, to measure it.
         line.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
-        self.lines[line.fileno()] = (line, region, bytearray())
+        self.lines[line.fileno()] = (line, peer, bytearray())
         self.poller.register(line, select.EPOLLIN)
         return line
 
@@ -84,7 +92,7 @@ class _Echo:
         if descriptor == self.listener.fileno():
             self._watch(self.listener.accept()[0], None)
             return
-        line, region, unread = self.lines[descriptor]
+        line, peer, unread = self.lines[descriptor]
         try:
             received = line.recv(1 << 16)
         except OSError:
@@ -95,11 +103,11 @@ class _Echo:
         whole = len(unread) - len(unread) % _MESSAGE.size
         messages, now = list(_MESSAGE.iter_unpack(bytes(unread[:whole]))), time.time()
         del unread[:whole]
-        if region is None:
+        if peer is None:
             self._send(line, b"".join(_MESSAGE.pack(sent, now) for sent, _ in messages))
         else:
             pairs = ((now - sent, turned - (now + sent) / 2) for sent, turned in messages)
-            self.samples.setdefault(region, []).extend(pairs)
+            self.samples.setdefault(peer, []).extend(pairs)
 
     @staticmethod
     def _send(line, data):
@@ -112,11 +120,7 @@ class _Echo:
 def _summary(samples):
     """The quickest round trip tells best how far the two clocks are apart."""
     samples.sort()
-    millis = [round(samples[int(len(samples) * share)][0] * 1e3, 2) for share in (0.5, 0.99)]
     return {
-        "count": len(samples),
-        "p50": millis[0],
-        "p99": millis[1],
-        "max": round(samples[-1][0] * 1e3, 2),
+        "millis": [round(seconds * 1e3, 1) for seconds, _ in samples],
         "clock": round(abs(samples[0][1]) * 1e3, 2),
     }

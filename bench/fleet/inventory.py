@@ -35,6 +35,10 @@ class Machine:
         return self.http_port + 200
 
     @property
+    def traces_port(self):
+        return self.http_port + 300
+
+    @property
     def server_roles(self):
         return [role for role in self.roles if role in SERVER_ROLES]
 

@@ -7,14 +7,17 @@ import signal
 import subprocess
 import time
 
+import echo
 import levelling
 import node
+import stacks
 from place import TENURE, sleep_until
 from steps import begin_step
 
 # More in one process would need more than 20,000 descriptors.
 CORES_PER_GENERATOR = 4
 ROOM_JOIN_SECONDS = 20
+ECHOES_FOR_A_CORE = 20
 _FAULT = re.compile(r"([^@+,]+)(?:\+clients)?@(\d+)s(?:\.\.(\d+)s)?")
 
 
@@ -40,6 +43,9 @@ def run(place, options):
     _generate(
         place, folder, options, options.edges, lambda job: [*arguments, f"--json={folder / job}.json"]
     )
+    echo.play(place, folder, measured, options.seconds, ECHOES_FOR_A_CORE)
+    if options.profile is not None:
+        stacks.start(place, folder, measured + options.profile)
     if "room" in place.me.roles and options.room:
         _listen(place, folder, options)
     if "witness" in place.me.roles:

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import time
 from collections import Counter
@@ -11,12 +12,17 @@ from pathlib import Path
 import credentials
 import recorder
 from place import run_tenure
+from steps import begin_step
 
+START = "start"
 SAME_DISTANCE_MILLIS = 5
 
 
 def up(place, options):
     """starts the recorder, and the node if it has one; options after -- are the node's"""
+    is_first = not place.step(START).exists()
+    if is_first:
+        begin_step(place, START, time.time(), None)
     if not place.job("recorder").pid():
         place.job("recorder").fork(lambda: recorder.record(place))
     if place.me.server_roles and not place.job("node").pid():
@@ -25,7 +31,21 @@ def up(place, options):
         (place.work / "command.json").write_text(json.dumps(command))
         if not place.me.is_newcomer or (place.work / "data").exists():
             start(place)
+            if is_first:
+                place.job(place.step(START) / "ready").fork(lambda: _await_readiness(place))
     return "up"
+
+
+def _await_readiness(place):
+    """Says when the node was ready, and for how many seconds it gave each reason for not being so."""
+    reasons, asked = Counter(), time.time()
+    while not (answer := recorder.get(place.me.url + "/readyz"))[0]:
+        time.sleep(0.25)
+        reason = "the process does not listen yet" if "Errno" in answer[1] else answer[1]
+        reasons[re.sub(r"\d+", "N", reason.strip().split("\n")[0][:60])] += time.time() - asked
+        asked = time.time()
+    print(f"finished {START} at {time.time() * 1e3:.0f}")
+    (place.step(START) / "ready.json").write_text(json.dumps(reasons))
 
 
 def start(place):
@@ -60,6 +80,7 @@ def arguments(place, checkout, further):
         "--idle-timeout": "1h",  # The generators' spare connections must last until a fault.
         "--seeds": ",".join(f"{seed.host}:{seed.node_port}" for seed in firsts[:3]),
         "--initial-stores": sum("store" in machine.roles for machine in inventory.founders),
+        "--otlp-endpoint": f"http://127.0.0.1:{me.traces_port}",
         "--app": checkout / "examples/quillroom/target/quillroom.jar",
     }
     replaced = {word.split("=")[0] for word in further}

@@ -13,6 +13,8 @@ import time
 import urllib.parse
 from collections import Counter
 
+import threads
+import traces
 from place import lines_of, sleep_until, stat_of
 
 METRICS_EVERY_SECONDS = 10
@@ -25,6 +27,8 @@ def record(place):
     os.nice(5)
     if place.me.server_roles:
         threading.Thread(target=_record_metrics, args=[place], daemon=True).start()
+        threading.Thread(target=traces.collect, args=[place], daemon=True).start()
+    threading.Thread(target=threads.record, args=[place], daemon=True).start()
     node, work, device = place.job("node"), place.work, _device_of(place.me.host)
     disk_before_mib = _disk_used_mib(work)
     with open(work / "samples.jsonl", "a", buffering=1) as samples:
@@ -51,6 +55,16 @@ def _disk_used_mib(folder):
     return (disk.f_blocks - disk.f_bfree) * disk.f_frsize >> 20
 
 
+def _disk_activity(folder):
+    device = os.stat(folder).st_dev
+    wanted = [str(os.major(device)), str(os.minor(device))]
+    rows = [row for line in lines_of("/proc/diskstats") if (row := line.split())[:2] == wanted]
+    return {
+        "disk_kib_read": sum(int(row[5]) for row in rows) // 2,
+        "disk_kib_written": sum(int(row[9]) for row in rows) // 2,
+    }
+
+
 def _sample(pid, work, device, disk_before_mib):
     ticks = [int(field) for field in lines_of("/proc/stat")[0].split()[1:9]]
     devices = [line.replace(":", " ").split() for line in lines_of("/proc/net/dev")[2:]]
@@ -62,6 +76,9 @@ def _sample(pid, work, device, disk_before_mib):
         "time": round(time.time(), 3),
         "busy_ticks": sum(ticks[:3]) + sum(ticks[5:7]),
         "stolen_ticks": ticks[7],
+        "idle_ticks": ticks[3],
+        "disk_wait_ticks": ticks[4],
+        **_disk_activity(work),
         "packets_in": sum(int(each[2]) for each in own),
         "packets_out": sum(int(each[10]) for each in own),
         "packets_resent": int(tcp["RetransSegs"]),
@@ -73,6 +90,7 @@ def _sample(pid, work, device, disk_before_mib):
     try:
         stat = stat_of(pid)
         sample["node_ticks"] = int(stat[11]) + int(stat[12])
+        sample["node_kernel_ticks"] = int(stat[12])
     except OSError:
         pass
     return sample
@@ -87,11 +105,13 @@ def _record_metrics(place):
 
 
 def metrics_of(url):
-    """Tenure's own, summed over all labels but an answer's code. Empty if the node is silent."""
+    """Tenure's own, summed over all labels but a code or a cause. Empty if the node is silent."""
     ok, text = get(url + "/metrics")
     totals = Counter()
     for name, labels, value in _METRIC.findall(text if ok else ""):
-        code = re.search(r'code="(\w+)"', labels)
+        code = re.search(r'(?:code|cause)="(\w+)"', labels)
+        if name.endswith("stalls_seconds_sum"):
+            name, value = name.replace("seconds_sum", "millis_total"), float(value) * 1e3
         if "_seconds" not in name and value != "NaN":
             totals[f"{name}:{code[1]}" if code else name] += round(float(value))
     return dict(totals)

@@ -2,17 +2,21 @@
 
 import json
 import os
-import statistics
 import subprocess
-import tarfile
 import tempfile
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import echoes
 import levelling
+import stacks
+import threads
+import traces
 import usage
+from packs import Packs, aligned
 from place import TENURE
+from recorder import METRICS_EVERY_SECONDS
 
 TROUBLES_SHOWN = 12
 FAILOVER_METRICS = ["host_tenancies_lost_total", "store_terms", "host_evictions_total"]
@@ -21,10 +25,7 @@ FAILOVER_METRICS = ["host_tenancies_lost_total", "store_terms", "host_evictions_
 def write(place, options):
     """on any one machine: merges what pack wrote on all"""
     inventory = place.inventory
-    packs = {
-        inventory.named(file.name.removesuffix(".tar.xz")): _unpack(file)
-        for file in sorted(options.packs.rglob("*.tar.xz"))
-    }
+    packs = Packs(inventory, options.packs)
     options.to.mkdir(parents=True, exist_ok=True)
     summary = {"missing": [machine.id for machine in inventory.machines if machine not in packs]}
     with tempfile.TemporaryDirectory() as scratch:
@@ -34,7 +35,10 @@ def write(place, options):
             _growth(packs, summary),
             _witnesses(packs, summary),
             _echoes(packs, inventory, summary),
+            _traces(packs, inventory, summary),
             _machines(packs, inventory, summary),
+            threads.table(packs.series("threads.jsonl", (packs.measured[0] + threads.EVERY_SECONDS, packs.measured[1]))),
+            stacks.table(packs, options.to),
             _troubles(packs, summary),
         ]
     text = "\n\n".join(section.strip("\n") for section in sections if section)
@@ -44,25 +48,13 @@ def write(place, options):
     return text
 
 
-def _unpack(file):
-    with tarfile.open(file) as archive:
-        return {entry.name: archive.extractfile(entry).read().decode() for entry in archive}
-
-
-def _files(packs, prefix, suffix=".json"):
-    for machine, pack in packs.items():
-        for name, text in pack.items():
-            if name.startswith(prefix) and name.endswith(suffix):
-                yield machine, name, text
-
-
 def _bench(*arguments):
     environment = dict(os.environ, TENURE_NO_BUILD="1")
     done = subprocess.run([TENURE, "bench", *arguments], env=environment, capture_output=True, text=True)
     return done.stdout + done.stderr
 
 
-def _merge(files, scratch, name):
+def merge(files, scratch, name):
     """Returns the table, and the merged report."""
     folder = Path(tempfile.mkdtemp(dir=scratch))
     for number, (_, _, text) in enumerate(files):
@@ -74,11 +66,11 @@ def _merge(files, scratch, name):
 
 def _load(packs, scratch, to, summary):
     groups = defaultdict(list)
-    for file in _files(packs, "load-"):
+    for file in packs.files("load-"):
         groups[to.resolve().name].append(file)
         groups[f"region {file[0].region}"].append(file)
     with ThreadPoolExecutor(6) as pool:
-        merged = dict(zip(groups, pool.map(lambda n: _merge(groups[n], scratch, n), groups)))
+        merged = dict(zip(groups, pool.map(lambda n: merge(groups[n], scratch, n), groups)))
     table, whole = merged.pop(to.resolve().name, ("", None))
     if whole is None:
         return table
@@ -87,6 +79,7 @@ def _load(packs, scratch, to, summary):
     if whole["scored"]:
         table += _bench("plot", f"--time={to / 'time.svg'}", scratch / f"{to.resolve().name}.json")
     summary["load"] = _figures_of(whole)
+    summary["activeObjects"] = active_objects(whole)
     summary["timeline"] = _columns_of(whole["timeline"])
     summary["regions"] = {name: _figures_of(each)["waits"] for name, (_, each) in merged.items()}
     rows = [["clients of", "answered/s", "success %", "warm write p50", "p99", "cold p99", "late p99"]]
@@ -95,7 +88,12 @@ def _load(packs, scratch, to, summary):
         waits = [warm["p50Millis"], warm["p99Millis"], cold["p99Millis"], each["lateness"]["p99Millis"]]
         figures = [f"{each['achievedRate']:.0f}", f"{each['successPercent']:.4f}"]
         rows.append([name, *figures, *(f"{float(millis):.1f}" for millis in waits)])
-    return table + "\n" + _table(rows)
+    return table + "\n" + aligned(rows)
+
+
+def active_objects(whole):
+    """How many each generator has."""
+    return float(whole["subject"]["settings"]["objects.active"]) / int(whole["generators"][0]["part"].split("/")[1])
 
 
 def _figures_of(report):
@@ -114,20 +112,20 @@ def _columns_of(timeline):
 
 
 def _room(packs, scratch, summary):
-    if files := list(_files(packs, "room")):
-        table, whole = _merge(files, scratch, "room")
+    if files := list(packs.files("room")):
+        table, whole = merge(files, scratch, "room")
         summary["room"] = _figures_of(whole)
         return f"The room, from {len(files)} machines\n{table}"
 
 
 def _growth(packs, summary):
-    for _, _, text in _files(packs, "levelling"):
+    for _, _, text in packs.files("levelling"):
         summary["levelling"] = json.loads(text)
         return levelling.verdict(summary["levelling"])
 
 
 def _witnesses(packs, summary):
-    verdicts = {machine.id: json.loads(text) for machine, _, text in _files(packs, "witness")}
+    verdicts = {machine.id: json.loads(text) for machine, _, text in packs.files("witness")}
     summary["witnesses"] = verdicts
     words = {0: "every promise held", 1: "A PROMISE BROKE"}
     return "\n".join(
@@ -138,29 +136,18 @@ def _witnesses(packs, summary):
 
 
 def _echoes(packs, inventory, summary):
-    pairs = defaultdict(list)
-    for machine, _, text in _files(packs, "echo-"):
-        for region, echo in json.loads(text).items():
-            pairs[tuple(sorted([machine.region, region]))].append(echo)
-    rows = [["echo, ms", "set to", "round trips", "p50", "p99", "worst p99", "max", "clocks apart"]]
-    for pair, echoes in sorted(pairs.items()):
-        figures = [
-            *(statistics.median(echo[name] for echo in echoes) for name in ("p50", "p99")),
-            *(max(echo[name] for echo in echoes) for name in ("p99", "max", "clock")),
-        ]
-        given, count = inventory.round_trip_millis(*pair), sum(echo["count"] for echo in echoes)
-        rows.append(["-".join(pair), f"{given:.0f}", str(count), *(f"{each:.1f}" for each in figures)])
-    if pairs:
-        summary["echo"] = rows
-        return _table(rows)
+    if lines := echoes.lines(packs, inventory):
+        summary["echo"] = echoes.rows(lines)
+        return aligned(summary["echo"])
+
+
+def _traces(packs, inventory, summary):
+    active = summary.get("activeObjects", 0)
+    return traces.table(traces.calls(packs, inventory, packs.measured), active)
 
 
 def _machines(packs, inventory, summary):
-    def series(name):
-        lines = {machine: pack[name].splitlines() for machine, pack in packs.items()}
-        return {m: [json.loads(line) for line in each] for m, each in lines.items() if len(each) > 1}
-
-    samples = series("samples.jsonl")
+    samples = packs.series("samples.jsonl", packs.measured, 1)
     for machine, each in samples.items():
         share = inventory.share_of(machine)
         each[:] = [usage.scaled(sample, share) for sample in each]
@@ -168,7 +155,7 @@ def _machines(packs, inventory, summary):
     roles = summary["roles"] = usage.by_role(usages)
     summary["coresBySecond"] = usage.cores_by_second(samples)
     summary["busyCores"] = {machine.id: each["busy_cores"] for machine, each in usages.items()}
-    meters = series("metrics.jsonl")
+    meters = packs.series("metrics.jsonl", packs.measured, METRICS_EVERY_SECONDS)
     metrics = usage.of_metrics(meters.values())
     summary["metricsByRole"] = {
         kind: usage.of_metrics(each for m, each in meters.items() if m.kind == kind)
@@ -177,8 +164,10 @@ def _machines(packs, inventory, summary):
     rows = [["", *(title for _, title, _ in usage.COLUMNS)]]
     for kind, group in roles.items():
         rows.append([kind, *(form.format(group[name]) for name, _, form in usage.COLUMNS)])
-    lines = [_table(rows)]
+    lines = [aligned(rows)]
     lines.append(", ".join(f"{n} +{metrics[n]['rise']}" for n in FAILOVER_METRICS if n in metrics))
+    stalls = {name: each["rise"] for name, each in metrics.items() if "stalls_millis" in name and each["rise"]}
+    lines.append(", ".join(f"{name} +{millis}" for name, millis in stalls.items()))
     if "all servers" in roles and (rate := summary.get("load", {}).get("achievedRate")):
         micros = [roles["all servers"][name] * 1e6 / rate for name in ("node_cores", "busy_cores")]
         lines.append("server CPU per request: {:.0f} us in the nodes, {:.0f} us in all".format(*micros))
@@ -188,19 +177,12 @@ def _machines(packs, inventory, summary):
 def _troubles(packs, summary):
     """Whatever began and left no result must show, or the rest would pass for the whole."""
     lines = [f"{name}: no pack" for name in summary["missing"]]
-    for machine, name, log in _files(packs, ("load-", "room", "witness", "levelling", "echo-"), ".log"):
+    for machine, name, log in packs.files(("load-", "room", "witness", "levelling", "echo-"), ".log"):
         last = (log.strip().splitlines() or [""])[-1]
         if name.replace(".log", ".json") not in packs[machine] and " stored " not in last:
             lines.append(f"{machine.id}: {name} has no result: {last}")
     summary["troubles"] = lines
     return lines and "\n".join([f"{len(lines)} TROUBLES", *lines[:TROUBLES_SHOWN]])
-
-
-def _table(rows):
-    widths = [max(len(row[column]) for row in rows) for column in range(len(rows[0]))]
-    return "\n".join(
-        "  ".join([row[0].ljust(widths[0]), *map(str.rjust, row[1:], widths[1:])]) for row in rows
-    )
 
 
 def _compact(value):

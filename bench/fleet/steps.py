@@ -2,11 +2,14 @@
 
 import io
 import json
+import re
 import tarfile
 import time
 
 from place import lines_of, sleep_until
 from recorder import METRICS_EVERY_SECONDS
+
+FINISHED = re.compile(r"finished ([\w-]+) at (\d+)(?:, after (\d+) answers)?$", re.MULTILINE)
 
 
 def begin_step(place, name, start, end):
@@ -15,7 +18,7 @@ def begin_step(place, name, start, end):
     if folder.exists():
         raise SystemExit(f"there has been a step '{name}'")
     folder.mkdir(parents=True)
-    (folder / "time.json").write_text(json.dumps([start, end]))
+    (folder / "time.json").write_text(json.dumps([start, end, min(start, time.time())]))
     return folder
 
 
@@ -25,18 +28,22 @@ def pack(place, options):
     if options.last:
         begin_step(place, options.name, now - options.last, now)
     folder = place.step(options.name)
-    start, end = json.loads((folder / "time.json").read_text())
+    start, end, begun = json.loads((folder / "time.json").read_text())
     sleep_until(min((end or now) + 1.1, now + options.wait))
     while any(job.pid() for job in place.jobs_of(options.name)) and time.time() < now + options.wait:
         time.sleep(0.2)
     end = min(end or time.time(), time.time())
     texts = {
-        "time.json": json.dumps([start, end]),
-        "samples.jsonl": _between(place.work / "samples.jsonl", start, end, 1),
+        "time.json": json.dumps([start, end, begun]),
+        "samples.jsonl": _between(place.work / "samples.jsonl", begun, end, 1),
+        "threads.jsonl": _between(place.work / "threads.jsonl", begun, end, 1),
+        "spans.jsonl": _between(place.work / "spans.jsonl", begun, end, 1),
         "metrics.jsonl": _between(place.work / "metrics.jsonl", start, end, METRICS_EVERY_SECONDS),
     }
     for log in [place.job("node").log, *folder.glob("*.log")]:
         texts[log.name] = "".join(line[:300] + "\n" for line in _ends(lines_of(log)))
+    for file in folder.glob("*.stacks"):
+        texts[file.name] = file.read_text(errors="replace")
     for file in folder.glob("*.json"):
         texts.setdefault(file.name, json.dumps(json.loads(file.read_text() or "null")))
     options.to.mkdir(parents=True, exist_ok=True)
@@ -50,7 +57,8 @@ def pack(place, options):
 
 
 def _ends(lines):
-    return lines if len(lines) <= 200 else [*lines[:50], "...", *lines[-150:]]
+    marks = [line for line in lines[50:-150] if FINISHED.search(line)]
+    return lines if len(lines) <= 200 else [*lines[:50], "...", *marks, *lines[-150:]]
 
 
 def _between(file, start, end, slack_seconds):

@@ -14,6 +14,9 @@ COLUMNS = [
     ("packets_in", "packets in", "{:.0f}"),
     ("packets_out", "out", "{:.0f}"),
     ("packets_resent", "resent", "{:.1f}"),
+    ("mib_out", "MiB/s out", "{:.1f}"),
+    ("disk_mib_read", "from disk", "{:.1f}"),
+    ("disk_mib_written", "to disk", "{:.1f}"),
     ("connections", "conns", "{:.0f}"),
     ("most_connections", "most", "{:.0f}"),
     ("most_memory_mib", "memory MiB", "{:.0f}"),
@@ -24,7 +27,7 @@ COLUMNS = [
 def scaled(sample, share):
     """The node's own CPU is its own, however many share the computer."""
     return {
-        name: value if name in ("time", "node_ticks") else value * share
+        name: value if name == "time" or name.startswith("node_") else value * share
         for name, value in sample.items()
     }
 
@@ -40,12 +43,29 @@ def of_machine(machine, samples):
         "busy_cores": rate("busy_ticks") / TICKS_PER_SECOND,
         "stolen_cores": rate("stolen_ticks") / TICKS_PER_SECOND,
         **{name: rate(name) for name in ["packets_in", "packets_out", "packets_resent", "kib_out"]},
+        "mib_out": rate("kib_out") / 1024,
+        "disk_mib_read": rate("disk_kib_read") / 1024,
+        "disk_mib_written": rate("disk_kib_written") / 1024,
         "connections": sum(each["connections"] for each in samples) / len(samples),
         **{
             f"most_{name}": max(each[name] for each in samples)
             for name in ["connections", "memory_mib", "disk_mib"]
         },
     }
+
+
+def shares(machines, inventory):
+    """Of these machines' cores: the nodes' own code; the kernel and the network; disk; stolen; idle."""
+    ticks = Counter()
+    for machine, samples in machines:
+        own = [scaled(sample, inventory.share_of(machine)) for sample in samples]
+        for name in {name for sample in own for name in sample if name.endswith("_ticks")}:
+            # A node that was not yet running had used nothing.
+            ticks[name] += _rise([sample.get(name, 0) for sample in own])
+    computing = ticks["node_ticks"] - ticks["node_kernel_ticks"]
+    rest = [ticks[name] for name in ("disk_wait_ticks", "stolen_ticks", "idle_ticks")]
+    total = ticks["busy_ticks"] + sum(rest)
+    return [each / total for each in (computing, ticks["busy_ticks"] - computing, *rest)] if total else []
 
 
 def of_group(usages):

@@ -38,6 +38,10 @@ final class Lanes implements AutoCloseable {
     lastLineNanos = nowNanos();
   }
 
+  long answersSoFar() {
+    return progress.answersSoFar();
+  }
+
   long nowNanos() {
     return loops.ticker().nanoTime();
   }

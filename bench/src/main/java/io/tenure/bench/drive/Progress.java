@@ -12,6 +12,7 @@ final class Progress {
   private final LongAdder failed = new LongAdder();
   private final LongAccumulator longestNanos = new LongAccumulator(Math::max, 0);
   private final AtomicReference<String> trouble = new AtomicReference<>();
+  private long answeredBeforeLine;
 
   void sent() {
     inFlight.increment();
@@ -42,10 +43,17 @@ final class Progress {
     return what == null ? "" : "; " + what.strip();
   }
 
+  /** Only for the thread that takes the lines. */
+  long answersSoFar() {
+    return answeredBeforeLine + answered.sum();
+  }
+
   String takeLine(long sinceNanos) {
+    long answers = answered.sumThenReset();
+    answeredBeforeLine += answers;
     return "%d answers/s, longest %d ms, %d in flight, %d retried, %d failed%s"
         .formatted(
-            Math.round(answered.sumThenReset() * 1e9 / sinceNanos),
+            Math.round(answers * 1e9 / sinceNanos),
             longestNanos.getThenReset() / 1_000_000,
             inFlight.sum(),
             retried.sumThenReset(),

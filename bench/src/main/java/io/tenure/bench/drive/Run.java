@@ -56,12 +56,14 @@ public final class Run implements AutoCloseable {
   public void store() throws InterruptedException {
     sweep("creating dormant objects", true, census.active(), census.named());
     sweep("creating active objects", true, 0, census.active());
+    finished("storing");
   }
 
   /** In place of set-up: learns where earlier runs left the active objects. */
   public void takeOver() throws InterruptedException {
     wake();
     openSockets();
+    finished("warm-up");
   }
 
   /** Reads every active object, so that all are live however long set-up has taken. */
@@ -144,9 +146,17 @@ public final class Run implements AutoCloseable {
         () -> lanes.sum(lane -> lane.isIdle() ? 0 : 1),
         Duration.ofDays(1));
     lanes.awaitNone("events to arrive", () -> lanes.sum(Run::owedEvents), times.timeout());
+    finished("load");
     Tally total = new Tally();
     lanes.ask(Run::closeBooks).forEach(total::add);
     return total;
+  }
+
+  /** {@code bench/fleet} reads these lines, to compare the machines. */
+  private void finished(String phase) {
+    log.accept(
+        "finished %s at %d, after %d answers"
+            .formatted(phase, wallClock.millis(), lanes.answersSoFar()));
   }
 
   private static long owedEvents(Lane lane) {
