@@ -38,7 +38,7 @@ def protect(place: Place) -> list[str]:
     if folder is None:
         return ["--insecure"]
     run_tenure(
-        *("cert", "issue", f"--ca={folder / 'ca'}", f"--id={me.id}", f"--region={me.region}"),
+        *("cert", "issue", f"--ca={folder / 'ca'}", f"--id={me.id}", f"--region={me.own_region}"),
         *(f"--roles={','.join(me.server_roles)}", f"--host={me.host}", f"--out={own}"),
     )
     return [

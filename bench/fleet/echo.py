@@ -62,10 +62,11 @@ class _Echo:
         """Peers are taken in a ring, so that all machines are called about equally."""
         me, machines = self.place.me, self.place.inventory.machines
         regions = {}
-        for machine in machines:
+        # Sites never talk to each other.
+        for machine in (m for m in machines if m == me or not (m.site_millis and me.site_millis)):
             regions.setdefault(machine.region, []).append(machine)
         own = regions.pop(me.region)
-        index = own.index(me)
+        index = [machine for machine in machines if machine.region == me.region].index(me)
         near = []
         for kind in sorted({machine.kind for machine in own}):
             ring = [machine for machine in own if machine.kind == kind and machine != me]

@@ -24,7 +24,7 @@ def lines(packs: Packs, inventory: Inventory) -> list[Line]:
     for machine, _, text in packs.files("echo-"):
         for name, echo in json.loads(text).items():
             peer = inventory.named(name)
-            given = inventory.round_trip_millis(machine.region, peer.region)
+            given = inventory.millis_between(machine, peer)
             found.append(Line(machine, peer, [each - given for each in echo["millis"]], echo["clock"]))
     return found
 

@@ -1,6 +1,7 @@
 """The machines of a fleet, and the distances between their regions."""
 
 import math
+import re
 from dataclasses import dataclass
 
 SERVER_ROLES = ("edge", "host", "store", "coordinator")
@@ -16,7 +17,17 @@ class Machine:
     roles: tuple
     cores: float
     is_newcomer: bool
+    site_millis: int
     scheme: str
+
+    @property
+    def is_site(self):
+        return bool(self.site_millis and self.server_roles)
+
+    @property
+    def own_region(self):
+        """A site's line names the region that is nearest to it. Its node is told only its own name."""
+        return self.id if self.is_site else self.region
 
     @property
     def whole_cores(self):
@@ -44,7 +55,7 @@ class Machine:
 
     @property
     def kind(self):
-        return "+".join(self.roles)
+        return "site" if self.is_site else "+".join(self.roles)
 
 
 @dataclass(frozen=True)
@@ -64,11 +75,10 @@ class Inventory:
                 case [name, address, region, roles, cores, *mark] if _are_known(roles, mark):
                     host, _, port = address.partition(":")
                     roles = tuple(roles.split(","))
-                    machines.append(
-                        Machine(name, host, int(port or 7400), region, roles, float(cores), bool(mark), scheme)
-                    )
+                    marked = (mark == ["newcomer"], int("".join(re.findall(r"\d+", "".join(mark))) or 0))
+                    machines.append(Machine(name, host, int(port or 7400), region, roles, float(cores), *marked, scheme))
                 case _:
-                    raise SystemExit(f"{path}: not ID ADDRESS REGION ROLES CORES [newcomer]: {line}")
+                    raise SystemExit(f"{path}: not ID ADDRESS REGION ROLES CORES [newcomer | site=MS]: {line}")
         return Inventory(machines, round_trips)
 
     def named(self, name):
@@ -77,9 +87,10 @@ class Inventory:
                 return machine
         raise SystemExit(f"the inventory has no machine '{name}': see --me")
 
-    def share_of(self, machine):
+    def share_of(self, machine, among_servers=False):
         """Several lines may have one address. Each stands for its cores' share of that computer."""
-        return machine.cores / sum(m.cores for m in self.machines if m.host == machine.host)
+        sharers = [m for m in (self.servers if among_servers else self.machines) if m.host == machine.host]
+        return machine.cores / sum(m.cores for m in sharers) if machine in sharers else 0
 
     def having(self, role, region=None):
         return [m for m in self.machines if role in m.roles and region in (None, m.region)]
@@ -96,10 +107,24 @@ class Inventory:
     def regions(self):
         return sorted({machine.region for machine in self.servers})
 
+    def millis_between(self, one, other):
+        if one.host == other.host and one.region == other.region and one.site_millis == other.site_millis:
+            return 0
+        return self.round_trip_millis(one.region, other.region) + one.site_millis + other.site_millis
+
+    def edges_for(self, client, region):
+        """A region's sites, or else its own edges. A client that stands at some of them uses only those."""
+        edges = [m for m in self.founders if "edge" in m.roles and m.region == region]
+        sites = [edge for edge in edges if edge.is_site]
+        beside = [site for site in sites if client.site_millis and self.millis_between(client, site) == 0]
+        return beside or sites or edges
+
     def round_trip_millis(self, one, other):
         millis = dict(pair.split("=") for pair in self.round_trips.split(",") if pair)
         return float(millis.get(f"{one}-{other}", millis.get(f"{other}-{one}", 0)))
 
 
 def _are_known(roles, mark):
+    if re.fullmatch(r"site=[1-9]\d*", " ".join(mark)):
+        return set(roles.split(",")) <= {"edge", *CLIENT_ROLES}
     return mark in ([], ["newcomer"]) and set(roles.split(",")) <= {*SERVER_ROLES, *CLIENT_ROLES}

@@ -53,7 +53,7 @@ def run(place, options):
     if options.grow is not None:
         _grow(place, folder, measured + options.grow, measured + options.seconds)
     for victim, at, until in faults:
-        if options.freeze and place.me.server_roles and victim in (place.me.id, place.me.region):
+        if options.freeze and place.me.server_roles and victim in (place.me.id, place.me.own_region):
             times = [measured + int(seconds) for seconds in (at, until) if seconds]
             place.job(folder / f"freeze-{at}").fork(lambda: _freeze(place, times))
     return f"in {options.at - time.time():.0f} s"
@@ -85,21 +85,21 @@ def _java_options(machine):
     return ["-XX:TieredStopAtLevel=1"] if machine.cores <= 2 else []
 
 
-def _edges_in_use(inventory, edges):
-    running = [machine for machine in inventory.founders if "edge" in machine.roles]
-    return {region: [m for m in running if m.region == region][:edges] for region in inventory.regions}
+def _edges_in_use(place, edges):
+    return {region: place.inventory.edges_for(place.me, region)[:edges] for region in place.inventory.regions}
 
 
 def _describe(place, folder, edges):
     """Writes the cluster as ./tenure dev would, without the edges that are not to be used."""
     inventory = place.inventory
-    used = {edge for each in _edges_in_use(inventory, edges).values() for edge in each}
+    used = {edge for each in _edges_in_use(place, edges).values() for edge in each}
     nodes = [
         {
             "id": machine.id,
-            "region": machine.region,
+            "region": machine.own_region,
             "roles": [role for role in machine.server_roles if role != "edge" or machine in used],
             "url": machine.url,
+            **({"site": {"nearest": machine.region, "rtt": machine.site_millis}} if machine.is_site else {}),
         }
         for machine in inventory.servers
     ]
@@ -134,12 +134,12 @@ def _witness(place, folder, options, faults):
     victims = {victim for victim, _, _ in faults}
     edges = {
         region: each[turn % len(each)]
-        for region, each in _edges_in_use(place.inventory, options.edges).items()
+        for region, each in _edges_in_use(place, options.edges).items()
         if each
     }
     gone = {victim for victim, _, until in faults if not until}
-    promised = [region for region, edge in edges.items() if not victims & {region, edge.id}]
-    lost = [region for region, edge in edges.items() if gone & {region, edge.id}]
+    promised = [region for region, edge in edges.items() if not victims & {edge.own_region, edge.id}]
+    lost = [region for region, edge in edges.items() if gone & {edge.own_region, edge.id}]
     record = [
         *(f"--edge={region}={edge.url}" for region, edge in edges.items()),
         *(f"--promised={region}" for region in promised),

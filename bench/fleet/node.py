@@ -70,7 +70,7 @@ def arguments(place, checkout, further):
     firsts = [each[0] for r in inventory.regions if (each := inventory.having("coordinator", r))]
     flags = {
         "--id": me.id,
-        "--region": me.region,
+        "--region": me.own_region,
         "--roles": ",".join(me.server_roles),
         "--cores": me.whole_cores,
         "--data": place.work / "data",

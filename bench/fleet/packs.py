@@ -4,6 +4,7 @@ import json
 import tarfile
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from statistics import median
 
 from inventory import Inventory, Machine
 
@@ -21,7 +22,7 @@ class Packs(dict[Machine, dict[str, str]]):
         if not self:
             raise SystemExit(f"{folder} has no packs")
         times = [json.loads(texts["time.json"]) for texts in self.values()]
-        self.measured: Span = (min(each[0] for each in times), max(each[1] for each in times))
+        self.measured: Span = (median(each[0] for each in times), median(each[1] for each in times))
         self.begun: dict[Machine, float] = {machine: each[2] for machine, each in zip(self, times)}
 
     def files(self, prefix: str | tuple[str, ...], suffix: str = ".json") -> Iterator[tuple[Machine, str, str]]:

@@ -91,7 +91,7 @@ class _Step:
         reasons: Counter[str] = Counter()
         for _, _, text in self.packs.files("ready"):
             reasons.update(json.loads(text))
-        return ", ".join(f"{reason} {seconds / reasons.total():.0%}" for reason, seconds in reasons.most_common(3))
+        return ", ".join(f"{reason.split(':')[0]} {seconds / reasons.total():.0%}" for reason, seconds in reasons.most_common(3))
 
     def _last(self, ends: dict[Machine, float], during: Span) -> str:
         ordered = sorted(ends, key=ends.__getitem__)
@@ -107,7 +107,7 @@ class _Step:
         samples, kinds = (self.packs.series(name, during, 3) for name in ("samples.jsonl", "threads.jsonl"))
 
         def figures(one: Machine) -> tuple[float, ...]:
-            used = usage.of_machine(one, [usage.scaled(s, self.inventory.share_of(one)) for s in samples[one]])
+            used = usage.of_machine(one, usage.scaled(samples[one], one, self.inventory))
             busiest = threads.busiest(kinds[one], threads.OTHER)
             return used["busy_cores"] / one.cores, used["stolen_cores"] / one.cores, busiest
 
@@ -135,8 +135,8 @@ class _Step:
                     f"{count / len(some):.0%} passed {self._strain(machine, self.packs.measured)}"
                     for machine, count in (*edges.most_common(1), *hosts.most_common(1))
                 )
-            columns = [f"{millis:.1f} ms", "", ""] if figure == "p50Millis" else ["", "", f"{millis:.1f} ms"]
-            yield [f"A warm write above its floor, {title}", f"{limit:.1f} ms", *columns, *[""] * 5, f"{stages} ms", why]
+            columns = [f"{each:.1f} ms" for each in report.warm_writes_by_generator(self.packs, figure)]
+            yield [f"A warm write above its floor, {title}: {millis:.1f} ms", f"{limit:.1f} ms", *columns, *[""] * 5, f"{stages} ms", why]
 
 
 def _waits(calls: list[traces.Call]) -> str:

@@ -14,7 +14,7 @@ import stacks
 import threads
 import traces
 import usage
-from packs import Packs, aligned
+from packs import Packs, aligned, quantile
 from place import TENURE
 from recorder import METRICS_EVERY_SECONDS
 
@@ -88,7 +88,16 @@ def _load(packs, scratch, to, summary):
         waits = [warm["p50Millis"], warm["p99Millis"], cold["p99Millis"], each["lateness"]["p99Millis"]]
         figures = [f"{each['achievedRate']:.0f}", f"{each['successPercent']:.4f}"]
         rows.append([name, *figures, *(f"{float(millis):.1f}" for millis in waits)])
-    return table + "\n" + aligned(rows)
+    spread = [["generators' own", "half", "90%", "last"]]
+    for title, name in (("warm write p50", "p50Millis"), ("warm write p99", "p99Millis")):
+        spread.append([title, *(f"{millis:.1f}" for millis in warm_writes_by_generator(packs, name))])
+    return f"{table}\n{aligned(rows)}\n\n{aligned(spread)}"
+
+
+def warm_writes_by_generator(packs, figure):
+    """What half of the generators stayed within, what 90% did, and what all did."""
+    millis = [float(json.loads(text)["waits"]["warmWrite"]["excess"][figure]) for _, _, text in packs.files("load-")]
+    return [quantile(millis, share) for share in (0.5, 0.9, 1)]
 
 
 def active_objects(whole):
@@ -149,8 +158,7 @@ def _traces(packs, inventory, summary):
 def _machines(packs, inventory, summary):
     samples = packs.series("samples.jsonl", packs.measured, 1)
     for machine, each in samples.items():
-        share = inventory.share_of(machine)
-        each[:] = [usage.scaled(sample, share) for sample in each]
+        each[:] = usage.scaled(each, machine, inventory)
     usages = {machine: usage.of_machine(machine, each) for machine, each in samples.items()}
     roles = summary["roles"] = usage.by_role(usages)
     summary["coresBySecond"] = usage.cores_by_second(samples)
@@ -170,8 +178,21 @@ def _machines(packs, inventory, summary):
     lines.append(", ".join(f"{name} +{millis}" for name, millis in stalls.items()))
     if "all servers" in roles and (rate := summary.get("load", {}).get("achievedRate")):
         micros = [roles["all servers"][name] * 1e6 / rate for name in ("node_cores", "busy_cores")]
+        lines.append(_packets(roles, summary))
         lines.append("server CPU per request: {:.0f} us in the nodes, {:.0f} us in all".format(*micros))
     return "\n".join(lines)
+
+
+def _packets(roles, summary):
+    """Where the generators stand at the sites, all of the servers' packets go between nodes."""
+    rate, counts = summary["load"]["achievedRate"], summary["load"]["counts"]
+    writes = rate * counts["writes"] / max(1, counts["requests"])
+    rows = [["for a request; for a write", "packets in and out", "writes to links", "frames", "bytes"]]
+    for kind, metrics in sorted(summary["metricsByRole"].items()):
+        sent = [metrics.get(f"net_sent_{name}_total", {}).get("per_second", 0) for name in ("writes", "frames", "bytes")]
+        packets = roles[kind]["all_packets"]
+        rows.append([kind, *(f"{each / rate:.2f}; {each / max(1, writes):.2f}" for each in (packets, *sent))])
+    return aligned(rows)
 
 
 def _troubles(packs, summary):

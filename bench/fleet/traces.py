@@ -113,7 +113,7 @@ def calls(packs: Packs, inventory: Inventory, during: Span) -> list[Call]:
 
 def _call(trace: dict[str, list[tuple[Machine, dict]]], inventory: Inventory) -> Call:
     """Earlier attempts count as time between edge and host, and a turn that ran again as time before it."""
-    edge, whole = trace["edge"][0]
+    edge, whole = max(trace["edge"], key=lambda each: each[1]["millis"])
     host, serve = max(trace["serve"], key=lambda each: each[1]["time"])
 
     def last(name: str) -> dict | None:
@@ -123,7 +123,7 @@ def _call(trace: dict[str, list[tuple[Machine, dict]]], inventory: Inventory) ->
     turn, commit = last("turn"), last("commit")
     before = (turn["time"] - serve["time"]) * 1e3 if turn else serve["millis"]
     running, saving = (span["millis"] if span else 0 for span in (turn, commit))
-    way = inventory.round_trip_millis(edge.region, host.region)
+    way = inventory.millis_between(edge, host)
     others = [inventory.round_trip_millis(host.region, each) for each in inventory.regions if each != host.region]
     quorum = min(others, default=0) if commit else 0
     after = serve["millis"] - before - running - saving

@@ -24,12 +24,17 @@ COLUMNS = [
 ]
 
 
-def scaled(sample, share):
-    """The node's own CPU is its own, however many share the computer."""
-    return {
-        name: value if name == "time" or name.startswith("node_") else value * share
-        for name, value in sample.items()
-    }
+def scaled(samples, machine, inventory):
+    """The node's own CPU is its own, however many share the computer. Clients that stand beside
+    their sites send nothing out of it."""
+    of_computer, of_network = inventory.share_of(machine), inventory.share_of(machine, among_servers=True)
+
+    def share(name):
+        if name.startswith("packets_") or name == "kib_out":
+            return of_network if machine.site_millis else of_computer
+        return 1 if name == "time" or name.startswith("node_") else of_computer
+
+    return [{name: value * share(name) for name, value in sample.items()} for sample in samples]
 
 
 def of_machine(machine, samples):
@@ -58,7 +63,7 @@ def shares(machines, inventory):
     """Of these machines' cores: the nodes' own code; the kernel and the network; disk; stolen; idle."""
     ticks = Counter()
     for machine, samples in machines:
-        own = [scaled(sample, inventory.share_of(machine)) for sample in samples]
+        own = scaled(samples, machine, inventory)
         for name in {name for sample in own for name in sample if name.endswith("_ticks")}:
             # A node that was not yet running had used nothing.
             ticks[name] += _rise([sample.get(name, 0) for sample in own])
@@ -77,6 +82,7 @@ def of_group(usages):
             group[name] = max(values)
         else:
             group[name] = sum(values) / (1 if name.endswith("cores") else len(values))
+    group["all_packets"] = sum(each["packets_in"] + each["packets_out"] for each in usages)
     group["busiest_percent"] = max(100 * each["busy_cores"] / each["cores"] for each in usages)
     return group
 

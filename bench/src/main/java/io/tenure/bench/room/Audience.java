@@ -52,7 +52,8 @@ public final class Audience {
     int regions = order.edges().size();
     audience.seat(
         number -> number / regions % order.children() == order.child(),
-        number -> number / regions / order.children());
+        number -> number / regions / order.children(),
+        number -> number / regions);
     String lastSeq = parent.readLine();
     if (lastSeq != null) {
       System.out.println(ANSWER + audience.report(Integer.parseInt(lastSeq)));
@@ -69,14 +70,14 @@ public final class Audience {
     }
   }
 
-  /** Seats its own listeners. Each one's {@code turn} picks its gallery. */
-  void seat(IntPredicate isOwn, IntUnaryOperator turn) {
+  /** Seats its own listeners. Each one's {@code turn} picks its gallery, and {@code edgeTurn} its edge. */
+  void seat(IntPredicate isOwn, IntUnaryOperator turn, IntUnaryOperator edgeTurn) {
     IntStream.range(0, script.settings.sockets())
         .filter(isOwn)
         .forEach(
             number -> {
               Gallery gallery = galleries.get(turn.applyAsInt(number) % galleries.size());
-              gallery.loop.execute(() -> gallery.seat(number));
+              gallery.loop.execute(() -> gallery.seat(number, edgeTurn.applyAsInt(number)));
             });
   }
 

@@ -40,8 +40,8 @@ final class Gallery {
     eventBySeq = new Event[script.lastOrdinal + 2];
   }
 
-  void seat(int number) {
-    Listener listener = new Listener(this, number);
+  void seat(int number, int edgeTurn) {
+    Listener listener = new Listener(this, number, edgeTurn);
     listeners.add(listener);
     loop.schedule(
         listener::connect, script.joinDueNanos(number) - nowNanos(), TimeUnit.NANOSECONDS);

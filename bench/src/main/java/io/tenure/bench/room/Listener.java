@@ -24,6 +24,7 @@ final class Listener {
   private final int number;
   private final int region;
   private int edgeTurn;
+  private long fromRegionNanos;
   private Channel channel;
   private boolean greeted;
   private boolean joined;
@@ -34,17 +35,19 @@ final class Listener {
   // What this process had seen when the join or the read was sent, which they must see too.
   private int knownSeq;
 
-  Listener(Gallery gallery, int number) {
+  Listener(Gallery gallery, int number, int edgeTurn) {
     this.gallery = gallery;
     this.script = gallery.script;
     this.number = number;
     region = number % gallery.order.edges().size();
-    edgeTurn = number / gallery.order.edges().size();
+    this.edgeTurn = edgeTurn;
   }
 
   void connect() {
     List<URI> edges = gallery.order.edges().get(region);
-    URI edge = edges.get(edgeTurn++ % edges.size());
+    int place = edgeTurn++ % edges.size();
+    URI edge = edges.get(place);
+    fromRegionNanos = gallery.order.siteMillis().get(region).get(place) * 1_000_000L / 2;
     String path = "/v1/objects/" + gallery.order.room() + (lastSeq == 0 ? "" : "?after=" + lastSeq);
     knownSeq = script.ledger.highestSeq();
     channel =
@@ -117,7 +120,8 @@ final class Listener {
     lastSeq++;
     long nowNanos = gallery.nowNanos();
     event.waits().absolute.record(nowNanos - event.dueNanos());
-    event.waits().aboveFloor.record(nowNanos - event.dueNanos() - event.floorNanos().get(region));
+    long floorNanos = event.floorNanos().get(region) + fromRegionNanos;
+    event.waits().aboveFloor.record(nowNanos - event.dueNanos() - floorNanos);
     while (heardPhase < event.phase()) {
       long sinceNanos = nowNanos - script.phaseStartNanos(++heardPhase);
       gallery.hearing.phases.get(heardPhase).firstEvent.record(sinceNanos);

@@ -9,13 +9,15 @@ import java.util.stream.IntStream;
 
 /**
  * What a child process is to do: play every {@code children}-th listener, from {@code child}. The
- * floors are by the writer's region, then the listener's.
+ * floors are by the writer's region, then the listener's. An edge at a site adds its round trip in
+ * {@code siteMillis}, which is laid out as {@code edges} is.
  */
 record Order(
     Map<String, String> settings,
     String room,
     String home,
     List<List<URI>> edges,
+    List<List<Integer>> siteMillis,
     List<List<Long>> floorNanos,
     long seed,
     int child,
@@ -25,7 +27,12 @@ record Order(
     List<List<Long>> floors =
         IntStream.range(0, site.regions()).mapToObj(writer -> floorsFrom(writer, site)).toList();
     String home = site.geography().name(Script.HOME);
-    return new Order(settings.values(), room, home, site.edges(), floors, seed, child, children);
+    List<List<Integer>> siteMillis =
+        site.edges().stream()
+            .map(edges -> edges.stream().map(site.geography()::siteMillis).toList())
+            .toList();
+    return new Order(
+        settings.values(), room, home, site.edges(), siteMillis, floors, seed, child, children);
   }
 
   private static List<Long> floorsFrom(int writer, Site site) {

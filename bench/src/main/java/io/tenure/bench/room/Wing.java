@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntUnaryOperator;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -67,7 +68,8 @@ public final class Wing implements Scenario {
           System.nanoTime() + Duration.between(means.wallClock().instant(), start).toNanos();
       Script script = new Script(settings, site.regions(), seed, startNanos, CLOCK_SLACK);
       Audience audience = new Audience(order, script, loops, threads, wrong);
-      audience.seat(number -> number % count == index, number -> number / count);
+      IntUnaryOperator turn = number -> number / count;
+      audience.seat(number -> number % count == index, turn, turn);
       CpuMeter self = new CpuMeter(Map.of("", ProcessHandle.current().pid()), System::nanoTime);
       try (Poster poster = new Poster(site, errands, room, wrong)) {
         if (index == 0) {
