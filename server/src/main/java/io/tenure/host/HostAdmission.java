@@ -14,10 +14,12 @@ import io.tenure.host.object.HostContext;
 import io.tenure.host.object.Request;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.shard.ShardClient;
+import io.tenure.runtime.Turns;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -31,6 +33,7 @@ import java.util.function.IntSupplier;
 final class HostAdmission {
   private static final int MAX_CALLS = 200_000;
   private static final int TEXT_OVERHEAD_BYTES = 48;
+  private static final int RECENT_CLOCKS = 64;
 
   /** Commits cross regions, and may be this many times later than usual. */
   private static final int COMMIT_TOLERANCE = 4;
@@ -41,6 +44,9 @@ final class HostAdmission {
   /** But if it is this many times as late, then calls queue for it, however few it serves. */
   private static final int SLOW_LOOP_TOLERANCE = 5;
 
+  /** Calls that wait longer for a cold loop would have no time left for their turns. */
+  private static final long LONGEST_COLD_DELAY_NANOS = MILLISECONDS.toNanos(7000);
+
   static final String TOO_MANY_CALLS = "the object's host has too many calls waiting";
 
   private record ClockId(String node, int id) {}
@@ -50,6 +56,7 @@ final class HostAdmission {
 
   private final Context context;
   private final Subscriptions subscriptions;
+  private final Turns turns;
   private final OverloadDetector overload;
   private final Map<ClockId, Deadline.SenderClock> edgeClocks = new HashMap<>();
   private final Counter refusals;
@@ -64,8 +71,10 @@ final class HostAdmission {
   /** For each shard, how long its commits queue, as it counts against the target. */
   private final Map<Integer, Long> commitDelayNanos = new HashMap<>();
 
-  private ClockId latestId;
-  private Deadline.SenderClock latestClock;
+  /** Edges' lanes take turns, so each has a place here. Few share one. */
+  private final ClockId[] recentIds = new ClockId[RECENT_CLOCKS];
+
+  private final Deadline.SenderClock[] recentClocks = new Deadline.SenderClock[RECENT_CLOCKS];
   private long mailboxLagNanos;
 
   /** The wait in the mailbox or the intake: of new work, and of any call. */
@@ -79,6 +88,7 @@ final class HostAdmission {
 
     this.subscriptions = shared.subscriptions();
     this.context = shared.context();
+    this.turns = shared.turns();
     this.overload = shared.overload();
     this.limiter = shared.buffers().calls().newLoopLimiter(MAX_CALLS);
     this.pauses = new PauseDetector(context.nanoTime());
@@ -103,7 +113,10 @@ final class HostAdmission {
     commitDelayNanos.clear();
     shards.forEach((id, it) -> commitDelayNanos.put(id, it.commitDelayNanos() / COMMIT_TOLERANCE));
     worstDelayNanos = commitDelayNanos.values().stream().reduce(lagNanos, Math::max);
-    overload.observe(mailboxLength.getAsInt() + limiter.calls(), worstDelayNanos, nowNanos);
+    // Refusing would leave it to luck which calls are served, and some would have none.
+    boolean willSpeedUp = turns.isCold() && worstDelayNanos < LONGEST_COLD_DELAY_NANOS;
+    int calls = mailboxLength.getAsInt() + limiter.calls();
+    overload.observe(calls, worstDelayNanos, willSpeedUp, nowNanos);
   }
 
   private int pressureOn(Call call) {
@@ -124,13 +137,15 @@ final class HostAdmission {
     return deadline.notAfter(MILLISECONDS.toNanos(millisUntilGivenUp(call, wallMillis)), nowNanos);
   }
 
-  /** A lane's calls come together, so most have the clock of the one before. */
   private Deadline.SenderClock clockOf(String node, int id) {
-    if (latestId == null || latestId.id() != id || !latestId.node().equals(node)) {
-      latestId = new ClockId(node, id);
-      latestClock = edgeClocks.computeIfAbsent(latestId, _ -> new Deadline.SenderClock());
+    int place = (node.hashCode() * 7 + id) & (RECENT_CLOCKS - 1);
+    ClockId known = recentIds[place];
+    if (known == null || known.id() != id || !known.node().equals(node)) {
+      recentIds[place] = new ClockId(node, id);
+      recentClocks[place] =
+          edgeClocks.computeIfAbsent(recentIds[place], _ -> new Deadline.SenderClock());
     }
-    return latestClock;
+    return recentClocks[place];
   }
 
   /** By the wall clocks, which may be wrong. A call that names no time is never given up. */
@@ -141,7 +156,7 @@ final class HostAdmission {
   }
 
   void linkLost(String node) {
-    latestId = null;
+    Arrays.fill(recentIds, null);
     edgeClocks.keySet().removeIf(clock -> clock.node().equals(node));
   }
 
