@@ -70,7 +70,10 @@ public final class Audience {
     }
   }
 
-  /** Seats its own listeners. Each one's {@code turn} picks its gallery, and {@code edgeTurn} its edge. */
+  /**
+   * Seats its own listeners. Each one's {@code turn} picks its gallery, and {@code edgeTurn} its
+   * edge.
+   */
   void seat(IntPredicate isOwn, IntUnaryOperator turn, IntUnaryOperator edgeTurn) {
     IntStream.range(0, script.settings.sockets())
         .filter(isOwn)
