@@ -9,6 +9,8 @@ and without distance their timers were most of a write's wait.
 
 ## Loops and their threads
 
+This is how 3b49e20f placed them. [Sharing threads](sharing-threads.md) has replaced it.
+
 Every real loop is a `CarriedLoop`: a queue, timers, and work for the end of a pass. It has no thread. A `Carrier` runs any number of loops, and a `LoopPool` decides how many carriers there are.
 
 | Pool | Its loops |
