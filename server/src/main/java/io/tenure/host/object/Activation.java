@@ -245,9 +245,7 @@ public final class Activation extends TimedResident
 
   /** Its type if it has one, and the host's present code has the same. Otherwise null. */
   public HostedType presentType() {
-    // Jars that are replaced within one version have every activation retire.
-    boolean isKnownPresent = !retiring && tenancy.shared.fence().present().equals(version);
-    return isKnownPresent || !hasOutdatedType() ? type : null;
+    return hasOutdatedType() ? null : type;
   }
 
   /**
