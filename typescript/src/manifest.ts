@@ -25,6 +25,8 @@ export interface TypeDescription {
   hasPlainFields: boolean;
   /** The class has `@keepsInstance`, with this option. */
   keepsInstance?: { resumesSockets: boolean };
+  /** The class extends `YjsRoom`. */
+  isYjsRoom?: true;
   /** The class has "~stores", which must name every field whose type the build cannot see. */
   namesHiddenFields: boolean;
   methods: Record<string, MethodDescription>;

@@ -13,7 +13,10 @@ process.setMaxListeners(0);
 
 export const PROVIDERS = { 2.1: Provider2, "3.0": Provider30, 3.1: WebsocketProvider };
 
-/** An unmodified client. Only its socket is watched, to count what passes. */
+/**
+ * An unmodified client. Only its socket is watched, to count what passes.
+ * The edge may have the path of an application's type.
+ */
 export function join(edge, room, doc = new Y.Doc(), params = {}, Provider = WebsocketProvider) {
   const seen = { connections: 0, awarenessMessages: 0, bytes: 0, closeCodes: [] };
   class WatchedSocket extends WebSocket {
@@ -30,7 +33,8 @@ export function join(edge, room, doc = new Y.Doc(), params = {}, Provider = Webs
   }
   // Without disableBc, clients in one process would reach each other behind the cluster's back.
   const options = { WebSocketPolyfill: WatchedSocket, disableBc: true, params };
-  const provider = new Provider(`${edge.replace("http", "ws")}/yjs`, room, doc, options);
+  const path = edge.includes("/v1/yjs/") ? "" : "/yjs";
+  const provider = new Provider(edge.replace("http", "ws") + path, room, doc, options);
   const leave = () => {
     provider.destroy();
     provider.awareness.destroy();

@@ -149,10 +149,14 @@ export class Describer {
       hooks: {},
       ...this.#keepingOf(instance),
     };
+    let base = this.#base;
+    if (instance.getProperty("~yjsRoom")) {
+      base = this.#checker.getDeclaredTypeOfSymbol(this.#ours.get("YjsRoom")!);
+      type.isYjsRoom = true;
+      type.hasPlainFields = true;
+    }
     for (const member of instance.getProperties()) {
-      const inherited = this.#base
-        .getProperties()
-        .find((it) => it.escapedName === member.escapedName);
+      const inherited = base.getProperties().find((it) => it.escapedName === member.escapedName);
       // With mixins a member has a declaration for each, and some of those are DurableObject's own.
       const declarations = (member.declarations ?? []).filter(
         (each) => !inherited?.declarations?.includes(each),
@@ -166,7 +170,10 @@ export class Describer {
         type.hooks[member.name] = true;
         Object.assign(type, this.#exposureOf(declaration));
       } else if (inherited) {
-        throw BuildProblem.at(declaration, `DurableObject has '${member.name}'; use another name`);
+        throw BuildProblem.at(
+          declaration,
+          `${base.symbol.name} has '${member.name}'; use another name`,
+        );
       } else if (member.flags & ts.SymbolFlags.Method) {
         if (declarations.every(isPublic)) {
           type.methods[member.name] = this.#describeMethod(

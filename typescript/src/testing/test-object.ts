@@ -20,6 +20,8 @@ export interface TestSocket<Methods> {
   call: TestObject<Methods>["call"];
   /** All that the object has sent to this socket with `sendTo`, oldest first. */
   messages(): Promise<unknown[]>;
+  /** Sends an update to a `YjsRoom`, as an editor does. One that is refused closes the socket. */
+  sendYjsUpdate(update: Uint8Array): Promise<void>;
   /** False once the test or the object has closed it. */
   isOpen(): Promise<boolean>;
   close(): Promise<void>;
@@ -100,6 +102,11 @@ export class TestObject<Methods> {
     ) as EventOf<Methods>[];
   }
 
+  /** What a new editor of a `YjsRoom` would get, as one update. */
+  async yjsDocument(): Promise<Uint8Array> {
+    return new Uint8Array(Buffer.from(await this.#order<string>({ do: "yjsDocument" }), "base64"));
+  }
+
   /** Opens a socket. The parameters go to `onConnect`, which may refuse it with a `Rejected`. */
   async connect(parameters: Record<string, string> = {}): Promise<TestSocket<Methods>> {
     const socket = await this.#order<string>({ do: "connect", parameters });
@@ -108,6 +115,10 @@ export class TestObject<Methods> {
       call: (method, ...[args]) => this.#call(method, args, { socket }),
       messages: async () =>
         (await this.#order<string[]>({ do: "messages", socket })).map(parseJsonOrBytes),
+      sendYjsUpdate: async (bytes) => {
+        const update = Buffer.from(bytes).toString("base64");
+        await this.#order({ do: "sendYjsUpdate", socket, update });
+      },
       isOpen: () => this.#order({ do: "isOpen", socket }),
       close: async () => void (await this.#order({ do: "disconnect", socket })),
     };

@@ -4,6 +4,7 @@
 import { Violation } from "../errors.js";
 import type { TypeDescription } from "../manifest.js";
 import { DurableObject } from "../object.js";
+import { YjsRoom } from "../yjs-room.js";
 import { type Marks, marksOf, WHOLE_CLASS } from "./marks.js";
 import type { LoadedType } from "./registry.js";
 
@@ -37,6 +38,15 @@ export function requireKnownHooks(object: object, type: TypeDescription): void {
     ) {
       throw unseen(`that it has ${hook}`, hook, type);
     }
+  }
+  if (object instanceof YjsRoom !== (type.isYjsRoom ?? false)) {
+    throw new Violation(`the declared type of ${type.className} must show whether it is a YjsRoom`);
+  } else if (
+    type.isYjsRoom &&
+    !type.hooks.onEdit &&
+    Reflect.get(object, "onEdit") !== Reflect.get(YjsRoom.prototype, "onEdit")
+  ) {
+    throw unseen("that it has onEdit", "onEdit", type);
   }
 }
 

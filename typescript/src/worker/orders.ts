@@ -37,6 +37,8 @@ export function argumentsFor(
     }
     case TIMER:
       return [Number(json)];
+    case "onEdit":
+      return [];
     case "onRequest":
       return [requestIn(json)];
     default:
@@ -65,6 +67,7 @@ export function carryOut(order: string, turn: Turn, instance: Instance, args: un
 }
 
 function invoke(method: string, turn: Turn, instance: Instance, args: unknown[]): unknown {
+  turn.owner.beforeMethod?.();
   return method === TIMER ? turn.owner.timers!.run(args[0] as number) : instance[method]!(...args);
 }
 

@@ -13,6 +13,8 @@ export interface Owner {
   readonly name: string;
   /** Its code was refused outside its turns, so its plain fields may hold what was never saved. */
   isSpoiled?: boolean;
+  /** Brings up to date what the instance keeps of state that changes without it. */
+  beforeMethod?: () => void;
   /** Only an instance of a class with `@keepsInstance` has these two. */
   timers?: InstanceTimers;
   runningTurn?: Turn | undefined;

@@ -54,7 +54,7 @@ class ArchitectureTest {
           Map.entry("backup", "wire cluster admin security store.shard runtime.alarms legacy"),
           Map.entry("yjs", "api api.spi runtime runtime.sandbox wire"),
           Map.entry("edge.metering", "flow net loop"),
-          Map.entry("edge.yjs", "yjs edge edge.http edge.metering wire"),
+          Map.entry("edge.yjs", "yjs edge edge.http edge.metering wire payload"),
           Map.entry(
               "edge.http",
               "yjs code edge edge.metering flow net loop admin security wire payload telemetry api.spi"));

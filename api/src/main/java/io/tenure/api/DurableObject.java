@@ -43,7 +43,7 @@ import java.util.concurrent.ScheduledExecutorService;
  * Java field's, is what finds the data again.
  */
 public abstract class DurableObject {
-  private final ObjectContext context = ObjectContext.claim();
+  final ObjectContext context = ObjectContext.claim();
 
   protected DurableObject() {}
 

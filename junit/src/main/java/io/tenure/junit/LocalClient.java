@@ -111,7 +111,7 @@ final class LocalClient {
     return callingSocket == 0 ? test.caller() : callers.get(callingSocket);
   }
 
-  private Reply run(String method, ByteString json) {
+  Reply run(String method, ByteString json) {
     synchronized (test) {
       if (waking != null) {
         ObjectType.Instance frozen = type.newInstance(object);
@@ -148,7 +148,7 @@ final class LocalClient {
   }
 
   /** Bytes keep half an emoji, which a string would lose on its way to UTF-8. */
-  private static ByteString jsonOf(Object value) {
+  static ByteString jsonOf(Object value) {
     return ByteString.copyFrom(JsonMapping.VALUES.writeValueAsBytes(value));
   }
 

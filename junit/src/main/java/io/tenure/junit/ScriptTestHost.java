@@ -123,6 +123,9 @@ final class ScriptTestHost {
         client.disconnect(socket);
         yield true;
       }
+      case "sendYjsUpdate" ->
+          new LocalEditor(client).send(socket, order.get("update").binaryValue());
+      case "yjsDocument" -> new LocalEditor(client).document();
       case "connectRaw" ->
           client.raw.connect(
               text(order, "target"),

@@ -171,6 +171,19 @@ public final class TestObject<T extends DurableObject> {
     return client.isOpen(socketId);
   }
 
+  /**
+   * Sends an update to a {@link io.tenure.api.YjsRoom} on this socket, as an editor does. If it is
+   * refused, this throws as a call would, and the socket is closed.
+   */
+  public void sendYjsUpdate(String socketId, byte[] update) {
+    var _ = valueOf(new LocalEditor(client).send(socketId, update));
+  }
+
+  /** What a new editor of a {@link io.tenure.api.YjsRoom} would get, as one update. */
+  public byte[] yjsDocument() {
+    return new LocalEditor(client).document();
+  }
+
   /** Closes the socket, and tells the object's {@code onPresence}. */
   public void disconnect(String socketId) {
     client.disconnect(socketId);

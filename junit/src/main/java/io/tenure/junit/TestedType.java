@@ -53,6 +53,16 @@ final class TestedType implements ObjectType {
   }
 
   @Override
+  public boolean isYjsRoom() {
+    return type.isYjsRoom();
+  }
+
+  @Override
+  public Map<ByteString, ByteString> rowsLeftByDeletion(TurnState state) {
+    return type.rowsLeftByDeletion(state);
+  }
+
+  @Override
   public Exposure exposure() {
     return type.exposure();
   }

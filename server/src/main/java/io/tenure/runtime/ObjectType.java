@@ -42,6 +42,9 @@ public interface ObjectType {
   /** Runs the first timer of an instance that is {@linkplain InstanceLife kept}. */
   String TIMER = "timer()";
 
+  /** It has no turn of its own, but runs last in each turn in which an editor changes a room. */
+  String EDIT_HOOK = "onEdit()";
+
   Set<String> methods();
 
   Set<String> readOnlyMethods();
@@ -65,6 +68,11 @@ public interface ObjectType {
     return false;
   }
 
+  /** Whether it is an application's type whose objects take {@link io.tenure.payload.YjsCalls}. */
+  default boolean isYjsRoom() {
+    return false;
+  }
+
   default boolean hasRawSockets() {
     return hasHook(TEXT_HOOK) || hasHook(BYTES_HOOK);
   }
@@ -84,7 +92,7 @@ public interface ObjectType {
 
   /**
    * The rows that an operator's deletion of an object is to write, given the state that it is about
-   * to delete. Only a built-in type has any. It may throw {@link TurnState.NotLoaded}.
+   * to delete. Only a Yjs room has any. It may throw {@link TurnState.NotLoaded}.
    */
   default Map<ByteString, ByteString> rowsLeftByDeletion(TurnState state) {
     return Map.of();

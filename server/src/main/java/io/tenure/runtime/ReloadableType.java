@@ -1,6 +1,8 @@
 package io.tenure.runtime;
 
+import com.google.protobuf.ByteString;
 import io.tenure.runtime.outgoing.EffectRun;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -41,6 +43,16 @@ final class ReloadableType implements ObjectType {
   @Override
   public ParameterForm formOf(String method, String parameter) {
     return present.formOf(method, parameter);
+  }
+
+  @Override
+  public boolean isYjsRoom() {
+    return present.isYjsRoom();
+  }
+
+  @Override
+  public Map<ByteString, ByteString> rowsLeftByDeletion(TurnState state) {
+    return present.rowsLeftByDeletion(state);
   }
 
   @Override

@@ -90,6 +90,11 @@ public interface TurnState {
 
   void send(SocketOutput output);
 
+  /** How often the cluster has been restored from a backup. */
+  default long generation() {
+    return 0;
+  }
+
   default RawSocketState rawSockets() {
     throw new UnsupportedOperationException("this state has no host");
   }

@@ -1,8 +1,10 @@
 package io.tenure.runtime;
 
+import com.google.protobuf.ByteString;
 import io.tenure.runtime.fields.Fields;
 import io.tenure.runtime.outgoing.Invocations;
 import io.tenure.runtime.sql.TypeSql;
+import java.util.Map;
 
 /** What a {@link UserObject} shares with the others of its type, whatever their language. */
 public interface TypeServices extends ObjectType {
@@ -13,4 +15,22 @@ public interface TypeServices extends ObjectType {
   TypeSql sql();
 
   Invocations invocations();
+
+  /** Null unless the type is a Yjs room. */
+  RoomDocument.Factory documents();
+
+  @Override
+  default boolean isYjsRoom() {
+    return documents() != null;
+  }
+
+  @Override
+  default Map<ByteString, ByteString> rowsLeftByDeletion(TurnState state) {
+    return isYjsRoom() ? documents().rowsLeftByDeletion(state) : Map.of();
+  }
+
+  /** Gives a new object its document, if it has one. */
+  default Instance completed(UserObject own, String object) {
+    return isYjsRoom() ? new RoomInstance(own, documents(), object) : own;
+  }
 }

@@ -176,7 +176,28 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
 
   @Override
   public long emit(Object data) {
+    if (type.isYjsRoom()) {
+      throw state().remember(RoomInstance.refusalToEmit());
+    }
     return state().emit(JsonEncoder.EVENTS.encode(data));
+  }
+
+  @Override
+  public byte[] yjsDocument() {
+    requireMethod("read the document");
+    return RoomInstance.running().since(null).updates().getFirst().toByteArray();
+  }
+
+  @Override
+  public byte[] latestYjsEdit() {
+    requireMethod("ask for the latest edit");
+    return RoomInstance.running().latestEdit().toByteArray();
+  }
+
+  @Override
+  public void applyYjsUpdate(byte[] update) {
+    requireMethod("edit the document");
+    var _ = RoomInstance.running().apply(ByteString.copyFrom(update));
   }
 
   @Override
@@ -287,7 +308,12 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
 
   @Override
   public void deleteObject() {
-    state().deleteObject();
+    GuardedState current = state();
+    if (type.isYjsRoom()) {
+      RoomInstance.running().deleteObject();
+    } else {
+      current.deleteObject();
+    }
     dropUnsavedSql();
   }
 

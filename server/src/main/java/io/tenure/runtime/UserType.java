@@ -3,6 +3,8 @@ package io.tenure.runtime;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import io.tenure.api.KeepsInstance;
+import io.tenure.api.YjsRoom;
+import io.tenure.payload.YjsCalls;
 import io.tenure.runtime.binding.ArgumentMismatch;
 import io.tenure.runtime.binding.Exposures;
 import io.tenure.runtime.binding.UserMethod;
@@ -38,6 +40,7 @@ final class UserType implements TypeServices {
   private final Invocations invocations;
   private final Effects effects;
   private final InstanceLife instanceLife;
+  private final RoomDocument.Factory documents;
 
   /** Null unless the class has the hook that is told of those. */
   final ClientCalls clientCalls;
@@ -60,6 +63,7 @@ final class UserType implements TypeServices {
       methods.put(method.getName(), new UserMethod(name, type, method));
     }
     exposure = Exposures.of(type);
+    documents = YjsRoom.class.isAssignableFrom(type) ? RoomDocument.Factory.load() : null;
     KeepsInstance keeps = type.getAnnotation(KeepsInstance.class);
     instanceLife = InstanceLife.of(keeps != null, keeps != null && keeps.resumesSockets());
     mayHavePlainFields = instanceLife.isKept() || PlainFields.mayBeIn(type);
@@ -120,6 +124,9 @@ final class UserType implements TypeServices {
 
   @Override
   public Optional<Outcome.BadArguments> check(String methodName, Arguments arguments) {
+    if (YjsCalls.includes(methodName)) {
+      return Optional.empty();
+    }
     UserMethod method = method(methodName);
     try {
       method.bind(arguments);
@@ -134,7 +141,14 @@ final class UserType implements TypeServices {
 
   @Override
   public Instance newInstance(String object) {
-    return instanceLife.isKept() ? new KeptJavaObject(this, object) : new JavaObject(this, object);
+    return completed(
+        instanceLife.isKept() ? new KeptJavaObject(this, object) : new JavaObject(this, object),
+        object);
+  }
+
+  @Override
+  public RoomDocument.Factory documents() {
+    return documents;
   }
 
   @Override

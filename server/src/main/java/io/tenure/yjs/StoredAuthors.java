@@ -14,23 +14,21 @@ import java.util.TreeSet;
  * {@code FieldKeys} gives to two fields of {@link Yjs}, which between them name every author.
  */
 final class StoredAuthors {
-  private static final ByteString OUTLINE = ByteString.copyFromUtf8("\1outline");
-  private static final ByteString UPDATES_FROM = ByteString.copyFromUtf8("@\7updates");
-
-  /** The keys of that map are hexadecimal numbers. */
-  private static final ByteString UPDATES_TO = UPDATES_FROM.concat(ByteString.copyFromUtf8("g"));
-
   private static final ValueCodec BYTES =
       new ValueCodec(new DeclaredTypes(Yjs.class.getClassLoader()), byte[].class);
 
   private StoredAuthors() {}
 
   /** May throw {@link TurnState.NotLoaded}. */
-  static Set<Long> in(TurnState state) {
+  static Set<Long> in(TurnState state, String fieldPrefix) {
     Set<Long> authors = new TreeSet<>();
-    ByteString outline = state.get(OUTLINE);
+    ByteString outline = state.get(ByteString.copyFromUtf8("\1" + fieldPrefix + "outline"));
+    String updates = fieldPrefix + "updates";
+    ByteString from = ByteString.copyFromUtf8("@" + (char) updates.length() + updates);
+    // The keys of that map are hexadecimal numbers.
+    ByteString to = from.concat(ByteString.copyFromUtf8("g"));
     state
-        .range(UPDATES_FROM, UPDATES_TO, Integer.MAX_VALUE, /* downwards= */ false)
+        .range(from, to, Integer.MAX_VALUE, /* downwards= */ false)
         .forEach(row -> addAuthorsOf(row.getValue(), authors));
     if (outline != null) {
       addAuthorsOf(outline, authors);

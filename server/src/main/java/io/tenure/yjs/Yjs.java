@@ -35,7 +35,7 @@ import java.util.function.Supplier;
  * <p>An update that is too large for one turn is staged in parts, which nobody can read, and then
  * joins the document in one turn. So between turns the document holds only whole updates.
  */
-public final class Yjs extends DurableObject {
+public sealed class Yjs extends DurableObject permits EmbeddedYjs {
   /**
    * A part of what a client lacks. It must not reach one without the others: see {@link
    * JoinedPages}.
@@ -48,7 +48,7 @@ public final class Yjs extends DurableObject {
   @SuppressWarnings("ArrayRecordComponent") // It only ever becomes JSON, and is never compared.
   public record Page(byte[] update, Long next, byte[] state, Long life) {}
 
-  private record Tally(int updates, int updateBytes, long nextChunk) {}
+  record Tally(int updates, int updateBytes, long nextChunk) {}
 
   /** The document's state vector as of this event, or a lower one. */
   private record Clocks(long lastEvent, StateVector state) {}
@@ -89,31 +89,33 @@ public final class Yjs extends DurableObject {
   /** Well below what a compaction reads of the chunks, so that cleaning outpaces writing. */
   private static final int MOST_UPDATE_BYTES = 64 << 10;
 
-  private final DurableMap<byte[]> chunks = map("chunks", byte[].class);
-  private final DurableMap<String> stagedKeys = map("chunks-elsewhere", String.class);
-  private final DurableMap<byte[]> updates = map("updates", byte[].class);
-  private final Cell<Tally> tally = cell("tally", new Tally(0, 0, 0));
+  private final DurableMap<byte[]> chunks = map(fieldName("chunks"), byte[].class);
+  private final DurableMap<String> stagedKeys = map(fieldName("chunks-elsewhere"), String.class);
+  final DurableMap<byte[]> updates = map(fieldName("updates"), byte[].class);
+  final Cell<Tally> tally = cell(fieldName("tally"), new Tally(0, 0, 0));
 
   /** The room's last event before this document's first. Events are numbered across deletions. */
-  private final Cell<Long> beganAfter = cell("began-after", 0L);
+  private final Cell<Long> beganAfter = cell(fieldName("began-after"), 0L);
 
   /** The {@link MergedUpdates#outline outline} of all chunks, with the latest deletions. */
-  private final Cell<byte[]> outline = cell("outline", NOTHING.clone());
+  private final Cell<byte[]> outline = cell(fieldName("outline"), NOTHING.clone());
 
   private final FiledDeletions filed =
-      new FiledDeletions(map("deletions", byte[].class), map("deletions-index", String.class));
+      new FiledDeletions(
+          map(fieldName("deletions"), byte[].class),
+          map(fieldName("deletions-index"), String.class));
 
   /** Most documents have none, and this spares them the reads. */
-  private final Cell<Boolean> hasFiled = cell("has-filed-deletions", false);
+  private final Cell<Boolean> hasFiled = cell(fieldName("has-filed-deletions"), false);
 
   private final StagedUpdates staged =
       new StagedUpdates(
-          map("staged", StagedUpdates.Progress.class),
-          map("staged-chunks", byte[].class),
-          map("staged-order", String.class),
-          map("staged-deletions", Boolean.class),
-          map("staged-needs", byte[].class),
-          cell("staged-parts", 0L));
+          map(fieldName("staged"), StagedUpdates.Progress.class),
+          map(fieldName("staged-chunks"), byte[].class),
+          map(fieldName("staged-order"), String.class),
+          map(fieldName("staged-deletions"), Boolean.class),
+          map(fieldName("staged-needs"), byte[].class),
+          cell(fieldName("staged-parts"), 0L));
 
   /** Null until a room that was once deleted needs them. They change only with its life. */
   private DeletedAuthors deletedAuthors;
@@ -122,6 +124,15 @@ public final class Yjs extends DurableObject {
 
   /** What the last edit left, which may have been rolled back. No budget counts its memory. */
   private SoftReference<Clocks> clocks = new SoftReference<>(null);
+
+  String fieldName(String name) {
+    return name;
+  }
+
+  /** Adds an update, or the {@linkplain Messages#notice notice} of a large one, to the events. */
+  void announce(byte[] event) {
+    emit(event);
+  }
 
   /**
    * Takes an edit, and returns a warning if the document lacks something that it rests on. Until
@@ -134,7 +145,7 @@ public final class Yjs extends DurableObject {
   }
 
   /** It usually reads nothing of the document. */
-  private Optional<String> take(byte[] update, boolean refusesGaps) {
+  final Optional<String> take(byte[] update, boolean refusesGaps) {
     requireNothingDeletedIn(update);
     if (!check(update)) {
       return Optional.empty();
@@ -254,7 +265,7 @@ public final class Yjs extends DurableObject {
       }
     }
     tally.set(new Tally(before.updates, before.updateBytes, next));
-    emit(Messages.notice(before.nextChunk));
+    announce(Messages.notice(before.nextChunk));
   }
 
   /**
@@ -402,7 +413,7 @@ public final class Yjs extends DurableObject {
     keepLife();
     updates.put(keyOf(tally.get().updates), update);
     countWritten(1, update.length);
-    emit(update);
+    announce(update);
   }
 
   private void countWritten(int count, int bytes) {
@@ -501,7 +512,7 @@ public final class Yjs extends DurableObject {
     return unlessMalformed(() -> MergedUpdates.check(ByteString.copyFrom(update)));
   }
 
-  private static <T> T unlessMalformed(Supplier<T> parsing) {
+  static <T> T unlessMalformed(Supplier<T> parsing) {
     try {
       return parsing.get();
     } catch (MalformedException e) {

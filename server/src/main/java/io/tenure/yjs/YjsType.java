@@ -44,6 +44,6 @@ public final class YjsType implements ObjectType {
 
   @Override
   public Map<ByteString, ByteString> rowsLeftByDeletion(TurnState state) {
-    return DeletedAuthors.rowAdding(StoredAuthors.in(state), state);
+    return DeletedAuthors.rowAdding(StoredAuthors.in(state, /* fieldPrefix= */ ""), state);
   }
 }

@@ -1,5 +1,6 @@
 package io.tenure.simulation;
 
+import com.google.protobuf.ByteString;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Exposure;
 import io.tenure.runtime.InstanceLife;
@@ -7,6 +8,7 @@ import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.outgoing.EffectRun;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -22,6 +24,16 @@ record WatchedType(ObjectType type, Consumer<String> onTurn, Consumer<String> on
   @Override
   public Set<String> readOnlyMethods() {
     return type.readOnlyMethods();
+  }
+
+  @Override
+  public boolean isYjsRoom() {
+    return type.isYjsRoom();
+  }
+
+  @Override
+  public Map<ByteString, ByteString> rowsLeftByDeletion(TurnState state) {
+    return type.rowsLeftByDeletion(state);
   }
 
   @Override

@@ -53,6 +53,12 @@ public interface ObjectContext {
 
   Sql sql();
 
+  byte[] yjsDocument();
+
+  byte[] latestYjsEdit();
+
+  void applyYjsUpdate(byte[] update);
+
   long emit(Object data);
 
   long lastEvent();

@@ -5,6 +5,7 @@ import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
+import io.tenure.payload.YjsCalls;
 import io.tenure.wire.Methods;
 import io.tenure.yjs.Yjs;
 import java.util.Map;
@@ -13,9 +14,7 @@ import java.util.Map;
 record RestoreRoute(Lane edge, HttpConnection client) {
   void serve(String object, ByteString request) throws Refusal {
     if (object.startsWith(Yjs.TYPE + "/")) {
-      throw Refusal.badRequest(
-          "a Yjs room cannot be set back, since its editors would upload their later changes"
-              + " again. Open the backup with --hold, and copy the content into a new room");
+      throw Refusal.badRequest(YjsCalls.CANNOT_BE_SET_BACK);
     }
     var call = new Invocation(object, Methods.RESTORE, request, false, "", "", false);
     edge.call(client.share, call, this::answer);

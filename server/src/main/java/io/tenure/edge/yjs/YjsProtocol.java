@@ -9,10 +9,13 @@ import io.tenure.edge.http.Socket;
 import io.tenure.edge.http.SocketProtocol;
 import io.tenure.edge.metering.Holdings;
 import io.tenure.yjs.Yjs;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
-/** Serves {@code /yjs/{room}} for the connections of one loop. */
+/** Serves {@code /yjs/{room}} and {@code /v1/yjs/{type}/{room}} for the connections of one loop. */
 public final class YjsProtocol implements SocketProtocol {
   private static final String PREFIX = "/yjs/";
+  private static final Pattern WITH_TYPE = Pattern.compile("/v1/yjs/([^/?]*)/?");
 
   private final YjsLoadQueue loads;
 
@@ -22,13 +25,15 @@ public final class YjsProtocol implements SocketProtocol {
 
   @Override
   public boolean serves(String uri) {
-    return uri.startsWith(PREFIX);
+    return uri.startsWith(PREFIX) || uri.startsWith("/v1" + PREFIX);
   }
 
   @Override
   public Target targetOf(String uri) {
-    YjsTarget target = YjsTarget.of(uri.substring(PREFIX.length()));
-    return new Target(Yjs.TYPE, target.room(), target.query());
+    Matcher typed = WITH_TYPE.matcher(uri);
+    boolean hasType = typed.lookingAt();
+    YjsTarget target = YjsTarget.of(uri.substring(hasType ? typed.end() : PREFIX.length()));
+    return new Target(hasType ? typed.group(1) : Yjs.TYPE, target.room(), target.query());
   }
 
   @Override

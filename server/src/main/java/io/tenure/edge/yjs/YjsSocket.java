@@ -22,6 +22,7 @@ import io.tenure.edge.http.Socket;
 import io.tenure.edge.http.SocketWriter;
 import io.tenure.edge.metering.Holding;
 import io.tenure.edge.metering.Holdings;
+import io.tenure.payload.YjsCalls;
 import io.tenure.wire.CallerInfo;
 import io.tenure.yjs.Awareness;
 import io.tenure.yjs.MalformedException;
@@ -31,7 +32,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * A socket that speaks the y-websocket protocol, on behalf of a {@link Yjs} object. A client's
+ * A socket that speaks the y-websocket protocol, on behalf of a {@link Yjs} document. A client's
  * updates become calls, the object's events become updates, and awareness becomes presence.
  *
  * <p>The protocol has no acknowledgements and no errors. So whenever an update cannot be saved or
@@ -95,11 +96,14 @@ final class YjsSocket extends Socket {
   /** It has been refused for good, and is told so after a pause. */
   private boolean isRefused;
 
+  private boolean isExpelled;
+
   YjsSocket(FullHttpRequest request, HttpConnection connection, Flusher flusher, YjsLoadQueue loads)
       throws Refusal {
     super(request, connection, flusher, /* wantsViews= */ true);
     this.channel = connection.context().channel();
     this.holding = connection.holding;
+    this.openedNanos = channel.eventLoop().ticker().nanoTime();
     this.upload = new YjsUpload(this, channel.eventLoop(), loads.holdings);
     this.download = new YjsDownload(this, channel.eventLoop(), loads);
     holding.serve(job);
@@ -263,6 +267,11 @@ final class YjsSocket extends Socket {
         });
   }
 
+  /** Whether the room is of an application's type, and not of the built-in one. */
+  private boolean isOwnRoom() {
+    return !object().startsWith(Yjs.TYPE + "/");
+  }
+
   void restsOn(Long life) {
     upload.restsOn(life);
   }
@@ -270,7 +279,8 @@ final class YjsSocket extends Socket {
   /** The result is passed on later, because the room is then in the middle of answering. */
   void call(String method, Map<String, ?> arguments, Consumer<Result> then) {
     ByteString json = UnsafeByteOperations.unsafeWrap(Responses.JSON.writeValueAsBytes(arguments));
-    call(method, json, result -> channel.eventLoop().execute(() -> then.accept(result)));
+    String named = isOwnRoom() ? YjsCalls.of(method) : method;
+    call(named, json, result -> channel.eventLoop().execute(() -> then.accept(result)));
   }
 
   @Override
@@ -299,6 +309,24 @@ final class YjsSocket extends Socket {
   public void deleted() {
     if (writer() != null) {
       upload.fail(Result.refusal(Code.NOT_FOUND, "the document was deleted"));
+    }
+  }
+
+  /** The protocol has no place for what an application's room sends to particular sockets. */
+  @Override
+  public void message(ByteString json) {}
+
+  @Override
+  public void missedMessages() {}
+
+  /** An application's room has refused the socket, or closed it. */
+  @Override
+  public void expelled(Result why) {
+    if (writer() != null) {
+      isExpelled = true;
+      boolean isRoomsWord = why.code() == Code.REJECTED;
+      upload.fail(isRoomsWord ? Result.refusal(Code.FORBIDDEN, why.explanation().detail()) : why);
+      leave();
     }
   }
 
@@ -341,6 +369,11 @@ final class YjsSocket extends Socket {
       close(Code.NOT_FOUND, why.detail());
       return;
     }
+    if (failure.code() == Code.UNKNOWN_TYPE || failure.code() == Code.UNKNOWN_METHOD) {
+      // Their own status would tell the client that its document has been deleted.
+      close(Code.BAD_REQUEST, why.detail());
+      return;
+    }
     boolean isPassing = Yjs.START_AGAIN.equals(why.objectsCode());
     close(isPassing ? Code.UNAVAILABLE : failure.code(), why.detail());
   }
@@ -355,7 +388,11 @@ final class YjsSocket extends Socket {
     long ageNanos = channel.eventLoop().ticker().nanoTime() - openedNanos;
     // An older client will bring the same document again, and be refused again.
     boolean willRecur =
-        (code == Code.NOT_FOUND || code == Code.FORBIDDEN) && hasBegunHandshake && !beganEmpty;
+        isExpelled
+            || (isOwnRoom() && (code == Code.REJECTED || code == Code.OBJECT_FAILED))
+            || ((code == Code.NOT_FOUND || code == Code.FORBIDDEN)
+                && hasBegunHandshake
+                && !beganEmpty);
     if (willRecur && ageNanos < YjsRefusal.PAUSE_NANOS) {
       isRefused = true;
       channel.eventLoop().schedule(closing, YjsRefusal.PAUSE_NANOS - ageNanos, NANOSECONDS);

@@ -4,6 +4,7 @@ import io.tenure.cluster.Layout;
 import io.tenure.host.code.UnknownType;
 import io.tenure.host.reply.Replies;
 import io.tenure.payload.WebCalls;
+import io.tenure.payload.YjsCalls;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.ParameterForm;
 import io.tenure.wire.Call;
@@ -85,6 +86,11 @@ public final class CallCheck {
           ? null
           : Replies.error(
               Status.NOT_FOUND, typeName + " has no onText or onBytes, and so no raw sockets");
+    }
+    if (YjsCalls.includes(method) && !call.hasOrigin()) {
+      return type.isYjsRoom()
+          ? mistakeInUse(call, hosted, YjsCalls.READS.contains(method))
+          : Replies.error(Status.UNKNOWN_METHOD, typeName + " does not extend YjsRoom");
     }
     if (call.getOrigin().hasEnvelope() && (method.isEmpty() || method.contains("("))) {
       return Replies.error(Status.UNKNOWN_METHOD, "a message must name a method of its receiver");

@@ -10,6 +10,7 @@ import io.tenure.host.turn.OutboxAllowance;
 import io.tenure.host.usage.CallTrace;
 import io.tenure.host.usage.MethodMeters;
 import io.tenure.payload.WebCalls;
+import io.tenure.payload.YjsCalls;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.CodeGate;
 import io.tenure.runtime.Forecast;
@@ -128,7 +129,7 @@ public final class Request extends CallingRequest {
     mistake = mistakeFound;
     isReadOnly =
         (own != null && own.isReadOnly)
-            || (!isForOwnMethod() && call.getMethod().equals(WebCalls.READ))
+            || (!isForOwnMethod() && isBuiltInRead(call.getMethod()))
             || isJoin()
             || work instanceof Work.QueryDatabase;
     isOrdinary =
@@ -422,5 +423,9 @@ public final class Request extends CallingRequest {
   /** Runs code for this call on this thread, unless the object's turns are held back. */
   public Outcome runThrough(CodeGate gate, Supplier<Outcome> code) {
     return gate.run(CodeGate.Kind.TURN, call.getObject(), call.getMethod(), code);
+  }
+
+  private static boolean isBuiltInRead(String method) {
+    return method.equals(WebCalls.READ) || YjsCalls.READS.contains(method);
   }
 }

@@ -13,6 +13,7 @@ import io.tenure.host.turn.ClosedSockets;
 import io.tenure.host.turn.OutboxAllowance;
 import io.tenure.host.turn.Turn;
 import io.tenure.host.turn.TurnPlan;
+import io.tenure.payload.YjsCalls;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
@@ -28,6 +29,7 @@ import io.tenure.wire.Status;
 import io.tenure.wire.Transaction;
 import io.tenure.wire.TransactionState;
 import io.tenure.wire.TurnKeys;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -311,6 +313,7 @@ public sealed interface Work {
           return Start.answer(Replies.NO_MEMORY.toBuilder());
         }
         reply.setSubscribed(true).addAllReadOnlyMethods(request.type().readOnlyMethods());
+        reply.addAllReadOnlyMethods(request.type().isYjsRoom() ? YjsCalls.READS : List.of());
         reply.setWantsIds(request.type().hasHook(ObjectType.PRESENCE_HOOK));
       }
       return Start.answer(reply);
@@ -350,6 +353,9 @@ public sealed interface Work {
   record Restore() implements Work {
     @Override
     public Start prepare(Request request, Activation activation, Turn turn) {
+      if (request.type().isYjsRoom()) {
+        return Start.answer(Replies.error(Status.BAD_REQUEST, YjsCalls.CANNOT_BE_SET_BACK));
+      }
       var rows = new RestoreRows(turn);
       Context context = activation.tenancy.shared.context();
       Reply.Builder reply =

@@ -6,6 +6,7 @@ import io.tenure.host.turn.OutboxAllowance;
 import io.tenure.runtime.CodeGate;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.RoomInstance;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.EffectRun;
 import io.tenure.runtime.outgoing.EffectSteps;
@@ -271,6 +272,7 @@ final class EffectRunner {
     /** When it started, or last saved a step. */
     long progressNanos = outbox.context.nanoTime();
 
+    private final boolean isInYjsRoom = outbox.type().isYjsRoom();
     private volatile boolean isOver;
 
     /** Null until the effect has its first step. */
@@ -353,6 +355,8 @@ final class EffectRunner {
     public void emit(ByteString json) throws InterruptedException {
       if (isOver) {
         throw new InterruptedException("this run of the effect is over");
+      } else if (isInYjsRoom) {
+        throw RoomInstance.refusalToEmit();
       }
       eventBudget.acquire(costOf(json));
       outbox.context.loop().execute(() -> emitted(json));

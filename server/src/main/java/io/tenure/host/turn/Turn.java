@@ -377,6 +377,11 @@ public final class Turn implements TurnState {
   }
 
   @Override
+  public long generation() {
+    return context == null ? 0 : context.layout().map().getGeneration();
+  }
+
+  @Override
   public void send(SocketOutput output) {
     if (output instanceof SocketOutput.Close close && context != null) {
       ClosedSockets.save(close, this);

@@ -246,7 +246,7 @@ public final class GuardedState implements TurnState {
   }
 
   /** Stores what merely follows from the state, so the turn has written no more than before. */
-  void putDerived(ByteString key, ByteString value) {
+  public void putDerived(ByteString key, ByteString value) {
     boolean hadWritten = hasWrittenSinceDeletion;
     put(key, value);
     hasWrittenSinceDeletion = hadWritten;

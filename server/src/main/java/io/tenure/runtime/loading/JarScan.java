@@ -1,6 +1,7 @@
 package io.tenure.runtime.loading;
 
 import io.tenure.api.DurableObject;
+import io.tenure.api.YjsRoom;
 import io.tenure.runtime.ApplicationException;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.lang.reflect.AccessFlag;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -139,7 +141,8 @@ public final class JarScan {
 
   private boolean isType(String name) {
     return classes.get(name).publicAndConcrete()
-        && ancestorsOf(name).contains(DurableObject.class.getName());
+        && !Collections.disjoint(
+            ancestorsOf(name), Set.of(DurableObject.class.getName(), YjsRoom.class.getName()));
   }
 
   private Set<String> ancestorsOf(String name) {

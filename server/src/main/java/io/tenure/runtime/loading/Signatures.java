@@ -1,6 +1,7 @@
 package io.tenure.runtime.loading;
 
 import io.tenure.api.DurableObject;
+import io.tenure.api.YjsRoom;
 import io.tenure.payload.WebCalls;
 import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.ObjectType;
@@ -37,21 +38,25 @@ public final class Signatures {
           Map.entry(ObjectType.BYTES_HOOK, hookNamed("onBytes")),
           Map.entry(ObjectType.SOCKET_CLOSE_HOOK, hookNamed("onSocketClose")),
           Map.entry(ObjectType.CLIENT_CALL_HOOK, hookNamed("onClientCall")),
+          Map.entry(ObjectType.EDIT_HOOK, hookNamed("onEdit")),
           Map.entry(WebCalls.WRITE, hookNamed("onRequest")),
           Map.entry(WebCalls.READ, hookNamed("onRequest")));
 
   private Signatures() {}
 
   private static Method hookNamed(String name) {
-    return Arrays.stream(DurableObject.class.getDeclaredMethods())
+    return Stream.of(DurableObject.class, YjsRoom.class)
+        .flatMap(base -> Arrays.stream(base.getDeclaredMethods()))
         .filter(method -> method.getName().equals(name))
         .findAny()
         .orElseThrow();
   }
 
   public static boolean overrides(Class<?> type, Method hook) {
-    return Stream.<Class<?>>iterate(type, each -> each != DurableObject.class, Class::getSuperclass)
-        .anyMatch(each -> declaredLike(hook, each).isPresent());
+    Class<?> base = hook.getDeclaringClass();
+    return base.isAssignableFrom(type)
+        && Stream.<Class<?>>iterate(type, each -> each != base, Class::getSuperclass)
+            .anyMatch(each -> declaredLike(hook, each).isPresent());
   }
 
   /** The public instance methods, inherited ones too, except the hooks and those of Object. */
@@ -62,6 +67,8 @@ public final class Signatures {
       if (Modifier.isStatic(method.getModifiers())
           || declaredLike(method, Object.class).isPresent()
           || declaredLike(method, DurableObject.class).filter(HOOKS::containsValue).isPresent()
+          || (YjsRoom.class.isAssignableFrom(type)
+              && declaredLike(method, YjsRoom.class).filter(HOOKS::containsValue).isPresent())
           || (method.isBridge() && bridgesToSibling(method, all))) {
         continue;
       }

@@ -216,6 +216,7 @@ final class ScriptRun {
       case "cancelEffect" -> answer.add(object.cancelEffect(in.text()));
       case "randomId" -> answer.add(object.randomId());
       case "sql" -> ScriptSql.run(object.sql(), in, answer, this::prepareToCopy);
+      case "yjs" -> ScriptRoom.serve(in, answer, this::prepareToCopy);
       case "savepoint" -> ScriptSql.savepoint(object.sql(), in);
       case "migrate" -> ScriptSql.migrate(object.sql(), in);
       case "withdrawMigration" -> object.sql().withdrawMigration(in.count(), in.text());

@@ -14,6 +14,7 @@ import io.tenure.runtime.InstanceLife;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.ParameterForm;
+import io.tenure.runtime.RoomDocument;
 import io.tenure.runtime.TypeServices;
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.binding.ArgumentMismatch;
@@ -45,6 +46,7 @@ final class ScriptType implements TypeServices {
           BYTES_HOOK,
           SOCKET_CLOSE_HOOK,
           CLIENT_CALL_HOOK,
+          EDIT_HOOK,
           WebCalls.READ,
           WebCalls.WRITE);
 
@@ -83,6 +85,7 @@ final class ScriptType implements TypeServices {
   private final ScriptParameters parameters;
   private final boolean hasPlainFields;
   private final InstanceLife instanceLife;
+  private final RoomDocument.Factory documents;
 
   /** Null unless the class has the hook that is told of those. */
   private final ClientCalls clientCalls;
@@ -111,6 +114,8 @@ final class ScriptType implements TypeServices {
     this.effects = effects;
     this.effectFailures = new Failures("an effect of " + name, System::nanoTime);
     this.keepers = workers.keepers;
+    this.documents =
+        description.path("isYjsRoom").asBoolean(false) ? RoomDocument.Factory.load() : null;
     JsonNode keeps = description.path("keepsInstance");
     this.instanceLife =
         InstanceLife.of(keeps.isObject(), keeps.path("resumesSockets").asBoolean(false));
@@ -187,6 +192,11 @@ final class ScriptType implements TypeServices {
   }
 
   @Override
+  public RoomDocument.Factory documents() {
+    return documents;
+  }
+
+  @Override
   public InstanceLife instanceLife() {
     return instanceLife;
   }
@@ -229,7 +239,7 @@ final class ScriptType implements TypeServices {
   /** If no worker gives an answer, the turn itself will find out what is wrong. */
   @Override
   public Optional<Outcome.BadArguments> check(String key, Arguments arguments) {
-    Method method = method(key);
+    Method method = methods.get(key);
     Worker worker = methodNames.contains(key) ? workers.take(method.title, null) : null;
     if (worker == null) {
       return Optional.empty();
@@ -309,9 +319,9 @@ final class ScriptType implements TypeServices {
 
   @Override
   public Instance newInstance(String object) {
-    return instanceLife.isKept()
-        ? new KeptScriptObject(this, object)
-        : new ScriptObject(this, object);
+    return completed(
+        instanceLife.isKept() ? new KeptScriptObject(this, object) : new ScriptObject(this, object),
+        object);
   }
 
   @Override

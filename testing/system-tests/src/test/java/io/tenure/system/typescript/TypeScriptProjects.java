@@ -15,6 +15,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 
@@ -37,7 +38,7 @@ final class TypeScriptProjects {
   }
 
   /** Deploys another version of the bundle, which differs by a comment. */
-  static void deployChanged(Cluster cluster, String bundle) {
+  static void deployChanged(Cluster cluster, String bundle, String... jars) {
     Path copy = cluster.folder().resolve(UUID.randomUUID() + ".zip");
     try (FileSystem zip =
         FileSystems.newFileSystem(Files.copy(Program.repository().resolve(bundle), copy))) {
@@ -45,7 +46,8 @@ final class TypeScriptProjects {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    List<String> command = List.of("deploy", copy.toString(), "--url=" + cluster.edge("a").url());
+    var command = new ArrayList<>(List.of("deploy", "--url=" + cluster.edge("a").url(), "" + copy));
+    command.addAll(List.of(jars));
     try (Program deploy = Program.tenure(cluster.folder().resolve("deploys.log"), command)) {
       assertThat(deploy.awaitExit()).as(deploy::output).isZero();
     }

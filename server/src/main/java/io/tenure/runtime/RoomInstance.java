@@ -1,0 +1,137 @@
+package io.tenure.runtime;
+
+import com.google.protobuf.ByteString;
+import io.tenure.payload.YjsCalls;
+import io.tenure.runtime.fields.GuardedState;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+
+/**
+ * An object of an application's type that is a Yjs room: its own instance, and a document beside
+ * that. They share each turn. An editor's call goes to the document, and then to {@code onEdit} if
+ * it has changed anything. So a room without that hook runs none of its own code for an edit.
+ */
+public final class RoomInstance implements ObjectType.Instance {
+  /** Objects that are no rooms have no field for this. */
+  private static final ScopedValue<RoomInstance> RUNNING = ScopedValue.newInstance();
+
+  private final UserObject own;
+  private final RoomDocument.Factory documents;
+  private final RoomDocument document;
+  private long generation;
+  private boolean hasRunOwnCode;
+  private boolean isInEditHook;
+
+  public RoomInstance(UserObject own, RoomDocument.Factory documents, String object) {
+    this.own = own;
+    this.documents = documents;
+    this.document = documents.open(object);
+  }
+
+  /** That of the turn on this thread. */
+  public static RoomInstance running() {
+    return RUNNING.orElseThrow(() -> new Violation("only a YjsRoom's turn has a document"));
+  }
+
+  @Override
+  public Outcome run(String method, Arguments arguments, TurnState state) {
+    hasRunOwnCode = false;
+    isInEditHook = false;
+    if (!YjsCalls.includes(method)) {
+      return runOwnCode(method, arguments, state);
+    }
+    long eventBefore = state.lastEvent();
+    Outcome outcome = document.serve(YjsCalls.documentsMethodOf(method), arguments, state);
+    isInEditHook =
+        outcome instanceof Outcome.Returned
+            && state.lastEvent() > eventBefore
+            && own.services().hasHook(ObjectType.EDIT_HOOK);
+    if (!isInEditHook) {
+      return outcome;
+    }
+    var ofEditor =
+        new Arguments(
+            ByteString.EMPTY, /* fromQuery= */ false, arguments.caller(), arguments.socket());
+    Outcome verdict = runOwnCode(ObjectType.EDIT_HOOK, ofEditor, state);
+    return verdict instanceof Outcome.Returned ? outcome : verdict;
+  }
+
+  private Outcome runOwnCode(String method, Arguments arguments, TurnState state) {
+    hasRunOwnCode = true;
+    generation = state.generation();
+    return ScopedValue.where(RUNNING, this).call(() -> own.run(method, arguments, state));
+  }
+
+  public ByteString latestEdit() {
+    if (!isInEditHook) {
+      throw new Violation("only onEdit has a latest edit");
+    }
+    return orFailTurn(() -> document.lastAdded(own.state()));
+  }
+
+  /** With null, that is the whole document, as one update. */
+  public RoomDocument.Changes since(RoomDocument.Position reached) {
+    return orFailTurn(() -> document.since(reached, own.state()));
+  }
+
+  public RoomDocument.Position apply(ByteString update) {
+    return orFailTurn(() -> document.apply(update, own.state()));
+  }
+
+  public OptionalLong ownAuthor() {
+    return orFailTurn(() -> document.ownAuthor(generation, own.state()));
+  }
+
+  /** The same as {@link #apply}, for an update that the room has made under this client id. */
+  public RoomDocument.Position applyOwn(ByteString update, long author) {
+    if (!ownAuthor().equals(OptionalLong.of(author))) {
+      document.setOwnAuthor(author, generation, own.state());
+    }
+    return apply(update);
+  }
+
+  /** As an operator's deletion, it keeps editors from bringing the content back. */
+  void deleteObject() {
+    GuardedState state = own.state();
+    Map<ByteString, ByteString> left = documents.rowsLeftByDeletion(state);
+    state.deleteObject();
+    left.forEach(state::putDerived);
+  }
+
+  private <T> T orFailTurn(Supplier<T> work) {
+    GuardedState state = own.state();
+    try {
+      return work.get();
+    } catch (RuntimeException e) {
+      throw state.remember(e);
+    }
+  }
+
+  /** No event could be told from an update. */
+  public static Violation refusalToEmit() {
+    return new Violation(
+        "a Yjs room's events are its document's updates, so it may not emit; put the data into"
+            + " the document, or use sendTo");
+  }
+
+  @Override
+  public void discard() {
+    own.discard();
+  }
+
+  @Override
+  public boolean outlives(Outcome failure) {
+    return !hasRunOwnCode || own.outlives(failure);
+  }
+
+  @Override
+  public boolean isLost() {
+    return own.isLost();
+  }
+
+  @Override
+  public long nextTimerMillis() {
+    return own.nextTimerMillis();
+  }
+}

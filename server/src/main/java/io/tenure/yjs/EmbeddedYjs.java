@@ -1,0 +1,110 @@
+package io.tenure.yjs;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.api.Cell;
+import io.tenure.api.ReadOnly;
+import io.tenure.api.Rejected;
+import io.tenure.runtime.RoomDocument.Changes;
+import io.tenure.runtime.RoomDocument.Position;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * The document within an application's room. Its fields have names of their own, and the room's
+ * code can read and edit it. See {@link EmbeddedDocument}.
+ */
+final class EmbeddedYjs extends Yjs {
+  static final String FIELD_PREFIX = "(yjs)";
+
+  private static final byte[] EMPTY_STATE = {0};
+
+  private record Author(long client, long generation) {}
+
+  private final Cell<Author> author = cell(fieldName("author"), Author.class);
+
+  @Override
+  String fieldName(String name) {
+    return FIELD_PREFIX + name;
+  }
+
+  @Override
+  void announce(byte[] event) {
+    super.announce(event);
+    EmbeddedDocument.RUNNING.get().announced(event);
+  }
+
+  @ReadOnly
+  public void readForRoom() {
+    EmbeddedDocument.RUNNING.get().workOn(this);
+  }
+
+  public void writeForRoom() {
+    EmbeddedDocument.RUNNING.get().workOn(this);
+  }
+
+  Position position() {
+    Tally now = tally.get();
+    return new Position(lastEvent(), now.updates(), now.nextChunk());
+  }
+
+  Changes changesSince(Position reached) {
+    Position now = position();
+    // A compaction empties the recent updates, and a large update has an event but is not in them.
+    boolean areAllRecent =
+        reached != null
+            && now.lastEvent() - reached.lastEvent()
+                == now.recentUpdates() - reached.recentUpdates();
+    if (!areAllRecent) {
+      return new Changes(List.of(fromChunk(reached == null ? 0 : reached.nextChunk())), now);
+    }
+    var recent = updates.from(keyOf(reached.recentUpdates())).all().values();
+    return new Changes(recent.stream().map(UnsafeByteOperations::unsafeWrap).toList(), now);
+  }
+
+  /** One update with all that is in no earlier chunk. */
+  ByteString fromChunk(long first) {
+    Page page = since(EMPTY_STATE, first);
+    if (page.next() == null) {
+      return UnsafeByteOperations.unsafeWrap(page.update());
+    }
+    var joined = new JoinedPages();
+    for (; page.next() != null; page = since(EMPTY_STATE, page.next())) {
+      joined.add(UnsafeByteOperations.unsafeWrap(page.update()));
+    }
+    return joined.finish(UnsafeByteOperations.unsafeWrap(page.update()));
+  }
+
+  /** Does in one turn what an edge does for an editor in several. */
+  Position apply(ByteString update) {
+    if (!unlessMalformed(() -> UpdateSplitter.isNeededFor(update))) {
+      var _ = take(update.toByteArray(), /* refusesGaps= */ true);
+      return position();
+    }
+    UpdateSplitter parts = unlessMalformed(() -> new UpdateSplitter(update));
+    String id = "of the room after " + lastEvent();
+    int count = 0;
+    while (parts.hasNext()) {
+      ByteString part = unlessMalformed(parts::next);
+      if (part.size() > MAX_PART_BYTES || parts.lacksAValue()) {
+        throw new Rejected("one value in a Yjs document is at most 750 KiB");
+      }
+      stage(id, count++, part.toByteArray());
+    }
+    commit(id, count, /* isEdit= */ Optional.of(true));
+    return position();
+  }
+
+  OptionalLong ownAuthor(long generation) {
+    Author known = author.get();
+    return known != null && known.generation == generation
+        ? OptionalLong.of(known.client)
+        : OptionalLong.empty();
+  }
+
+  Void setOwnAuthor(long client, long generation) {
+    author.set(new Author(client, generation));
+    return null;
+  }
+}

@@ -1,0 +1,86 @@
+// YjsRoomsTest runs this against an application's own rooms, and harms the cluster meanwhile.
+//   node yjs-own-rooms.js FILE EDGE...   edits until FILE exists
+import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { existsSync } from "node:fs";
+import { setTimeout } from "node:timers/promises";
+import * as Y from "yjs";
+import { contentOf, editAtRandom, join, seeded, synced, unionOf, until } from "./yjs-room.js";
+
+const [harmIsOver, ...edges] = process.argv.slice(2);
+const enter = (type, room, user, doc, edge = edges[0]) =>
+  join(`${edge}/v1/yjs/${type}`, room, doc, user ? { user } : {});
+const notesOf = (doc) => doc.getText("notes").toString();
+
+async function call(object, method, args = {}) {
+  const headers = { "content-type": "application/json", "idempotency-key": randomUUID() };
+  const request = { method: "POST", headers, body: JSON.stringify(args) };
+  for (let attempt = 0; ; attempt++) {
+    const url = `${edges[attempt % edges.length]}/v1/objects/${object}/${method}`;
+    const response = await fetch(url, request).catch(() => undefined);
+    if (response?.ok) {
+      return response.json();
+    }
+    const problem = await response?.json();
+    assert.ok(problem?.retryable ?? true, JSON.stringify(problem));
+    await setTimeout(100);
+  }
+}
+
+async function roomsOwnCopy(object) {
+  const doc = new Y.Doc();
+  Y.applyUpdate(doc, Buffer.from(await call(object, "copy"), "base64"));
+  return doc;
+}
+
+async function closedWith(code, client) {
+  await until(`the code ${code}`, () => client.seen.closeCodes.length > 0);
+  client.leave();
+  assert.equal(client.seen.closeCodes[0], code);
+}
+
+async function checkRules(type) {
+  const room = `${type}/rules`;
+  await closedWith(4403, enter(type, "rules"));
+  const [ann, bob, cat] = ["ann", "bob", "cat"].map((user) => enter(type, "rules", user));
+  await synced(ann, bob, cat);
+
+  bob.doc.getText("notes").insert(0, "rude");
+  await closedWith(4409, bob);
+  await call(room, "remove", { user: "cat" });
+  await closedWith(4403, cat);
+  ann.doc.getText("notes").insert(0, "kind");
+  await until("the edit", async () => notesOf(await roomsOwnCopy(room)) === "kind");
+  assert.equal(notesOf(ann.doc), "kind");
+  const bypass = await fetch(`${edges[0]}/v1/objects/${room}/yjs(life)`, { method: "POST" });
+  assert.equal(bypass.status, 404);
+
+  await call(room, "erase");
+  await closedWith(4404, ann);
+  await closedWith(4404, enter(type, "rules", "ann", ann.doc));
+  assert.equal(notesOf(await roomsOwnCopy(room)), "");
+}
+
+async function editThroughHarm() {
+  const clients = edges.map((edge, at) => enter("note", "busy", `user${at}`, new Y.Doc(), edge));
+  await synced(...clients);
+  let confirmed = "";
+  clients[0].doc.getText("notes").observe(() => console.log("the room's edit arrived"));
+  const below = seeded(7);
+  for (let round = 0; !existsSync(harmIsOver); round++) {
+    clients.forEach((client) => editAtRandom(client.doc, below));
+    await call("note/busy", "append", { text: `${round} ` });
+    confirmed += `${round} `;
+    await setTimeout(25);
+  }
+  const docs = clients.map((client) => client.doc);
+  const isComplete = (doc) => contentOf(doc) === unionOf(docs) && notesOf(doc) === confirmed;
+  await until("every edit at every client", () => docs.every(isComplete));
+  await until("every edit in the room", async () => isComplete(await roomsOwnCopy("note/busy")));
+  assert.equal(docs[0].store.clients.size, clients.length + 1, "the room is one author");
+  clients.forEach((client) => client.leave());
+}
+
+await Promise.all([checkRules("note"), checkRules("page")]);
+await closedWith(4400, enter("banker", "no room"));
+await editThroughHarm();

@@ -1,0 +1,82 @@
+import { refusal } from "./running.js";
+import { type Owner, type Turn, turnOf } from "./turn.js";
+
+/** As much of a `Y.Doc` as is used here. */
+export interface YjsDoc {
+  clientID: number;
+  transact(work: (transaction: { local: boolean }) => void, origin?: unknown): unknown;
+  on(event: "update", listener: (update: Uint8Array, origin: unknown) => void): unknown;
+}
+
+/** The same for the package `yjs`. */
+export interface YjsModule<Doc extends YjsDoc> {
+  Doc: new () => Doc;
+  applyUpdate(doc: NoInfer<Doc>, update: Uint8Array): void;
+}
+
+/**
+ * An instance's copy of its room's document. The host has the stored one, which editors change
+ * without this process. So the copy catches up before each method, and sends each change at once.
+ */
+export class YjsCopy {
+  readonly doc: YjsDoc;
+
+  /** How far it has got, as the host has said. The first field is the room's last event. */
+  #position: string[] = [];
+
+  /** The last turn that has changed it. */
+  #changedIn: Turn | undefined;
+  #isRetired = false;
+
+  constructor(
+    private readonly owner: Owner,
+    private readonly yjs: YjsModule<YjsDoc>,
+  ) {
+    this.doc = new yjs.Doc();
+    const [author] = turnOf(owner).ask("yjs", "author");
+    if (author !== undefined) {
+      this.doc.clientID = Number(author);
+    }
+    this.doc.on("update", (update, origin) => origin === this || this.#save(update));
+    owner.beforeMethod = () => this.isOutdated() || this.catchUp();
+  }
+
+  /** It may hold what was rolled back, since a kept instance outlives a turn that it has rejected. */
+  isOutdated(): boolean {
+    return this.#isRetired || this.#changedIn?.failure !== undefined;
+  }
+
+  retire(): void {
+    this.#isRetired = true;
+  }
+
+  catchUp(): void {
+    const turn = turnOf(this.owner);
+    if (this.#position[0] === String(turn.lastEvent)) {
+      return;
+    }
+    const updates = turn.ask("yjs", "since", ...this.#position);
+    this.#reach(updates.splice(0, 3), turn);
+    this.doc.transact((transaction) => {
+      updates.forEach((update) => this.yjs.applyUpdate(this.doc, Buffer.from(update, "base64")));
+      // After others' changes Yjs would tidy away format marks, which is an edit, even in a read.
+      // It would also give up its client id on meeting what the room has written before.
+      transaction.local = true;
+    }, this);
+  }
+
+  #save(update: Uint8Array): void {
+    const turn = turnOf(this.owner);
+    if (this.isOutdated()) {
+      throw refusal("this Y.Doc is no longer the room's; call this.document(Y) again");
+    }
+    const base64 = Buffer.from(update).toString("base64");
+    this.#reach(turn.ask("yjs", "apply", base64, this.doc.clientID), turn);
+  }
+
+  #reach(position: string[], turn: Turn): void {
+    this.#position = position;
+    this.#changedIn = turn;
+    turn.lastEvent = Number(position[0]);
+  }
+}

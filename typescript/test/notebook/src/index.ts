@@ -1,0 +1,95 @@
+import {
+  type Connection,
+  type Integer,
+  keepsInstance,
+  readOnly,
+  Rejected,
+  YjsRoom,
+} from "tenure-objects";
+import * as Y from "yjs";
+
+/** Reads and edits its document, and runs no code for an editor's change. */
+export class Sheet extends YjsRoom {
+  /** It is taken once, and must still have every later edit. */
+  readonly #notes = this.document(Y).getText("notes");
+
+  append({ text, times = 1, regrets }: { text: string; times?: Integer; regrets?: boolean }) {
+    this.#notes.insert(this.#notes.length, text.repeat(times));
+    if (regrets) {
+      throw new Rejected("on second thought, no");
+    }
+    return this.lastEvent();
+  }
+
+  @readOnly
+  notes() {
+    return this.#notes.toString();
+  }
+
+  @readOnly
+  copy() {
+    return Y.encodeStateAsUpdate(this.document(Y));
+  }
+
+  @readOnly
+  appendInARead() {
+    this.#notes.insert(0, "x");
+  }
+
+  embed({ bytes }: { bytes: Integer }) {
+    this.document(Y).getMap("files").set("file", new Uint8Array(bytes));
+  }
+
+  erase() {
+    this.deleteObject();
+    return this.document(Y).getText("notes").toString();
+  }
+}
+
+/** Admits its editors, and judges their changes. */
+export class Note extends YjsRoom {
+  #sockets = this.map<string>("sockets");
+  #edits = this.log<number>("edits", 10);
+
+  protected override onConnect({ socket, parameters }: Connection) {
+    if (parameters.user === undefined) {
+      throw new Rejected("say who you are");
+    }
+    this.#sockets.set(parameters.user, socket);
+    this.sendTo(socket, "a Yjs client cannot read this");
+  }
+
+  protected override onEdit() {
+    if (this.document(Y).getText("notes").toString().includes("rude")) {
+      throw new Rejected("mind your language");
+    }
+    this.#edits.append(this.latestEdit().length);
+  }
+
+  append({ text }: { text: string }) {
+    const notes = this.document(Y).getText("notes");
+    notes.insert(notes.length, text);
+  }
+
+  @readOnly
+  copy() {
+    return Y.encodeStateAsUpdate(this.document(Y));
+  }
+
+  @readOnly
+  editSizes() {
+    return this.#edits.last(10);
+  }
+
+  remove({ user }: { user: string }) {
+    this.closeSocket(this.#sockets.get(user)!, "removed", "you have been removed");
+  }
+
+  erase() {
+    this.deleteObject();
+  }
+}
+
+/** Its instance outlives a turn that it rejects. */
+@keepsInstance()
+export class KeptNote extends Note {}

@@ -1,0 +1,89 @@
+import { Rejected } from "tenure-objects";
+import { setUpTenure } from "tenure-objects/testing";
+import { expect, test } from "vitest";
+import * as Y from "yjs";
+import type { Note, Sheet } from "./notebook/src/index.js";
+
+const tenure = setUpTenure({ folder: "test/notebook" });
+const sheet = tenure.object<Sheet>("sheet", "one");
+
+function docFrom(update: Uint8Array): Y.Doc {
+  const doc = new Y.Doc();
+  Y.applyUpdate(doc, update);
+  return doc;
+}
+
+function updateOf(doc: Y.Doc, edit: (notes: Y.Text) => void): Uint8Array {
+  let made!: Uint8Array;
+  doc.once("update", (update: Uint8Array) => (made = update));
+  doc.transact(() => edit(doc.getText("notes")));
+  return made;
+}
+
+const typing = (text: string) => updateOf(new Y.Doc(), (notes) => notes.insert(0, text));
+const notesIn = (update: Uint8Array) => docFrom(update).getText("notes").toString();
+
+test("the room's edits share the fate of their turn, and all have one author", async () => {
+  expect(await sheet.call("append", { text: "a" })).toBe(1);
+  await expect(sheet.call("append", { text: "b", regrets: true })).rejects.toThrow(Rejected);
+  await sheet.crashOwnerDuring("append", { text: "c" });
+  await sheet.crashOwner();
+  expect(await sheet.call("append", { text: "d" })).toBe(3);
+
+  const doc = docFrom(await sheet.yjsDocument());
+  expect(doc.getText("notes").toString()).toBe("acd");
+  expect(doc.store.clients.size).toBe(1);
+});
+
+test("a copy that is kept between turns follows edits of every size, through compactions", async () => {
+  await tenure.runsPerTurn(1);
+  const socket = await sheet.connect();
+  const editor = new Y.Doc();
+  for (const [round, length] of [1, 9, 40_000, 40_000, 1, 0, 900_000, 0, 5].entries()) {
+    const update = updateOf(editor, (notes) => {
+      notes.insert(0, `${round}`.repeat(length), { shade: round });
+      notes.delete(Math.floor(notes.length / 2), round % 2);
+      notes.format(0, 1, { bold: round });
+    });
+    await socket.sendYjsUpdate(update);
+
+    expect(await sheet.call("notes")).toBe(editor.getText("notes").toString());
+  }
+});
+
+test("a large edit of the room's own is saved, and a value beyond the limit is refused", async () => {
+  await sheet.call("append", { text: "ab", times: 1_000_000 });
+  await expect(sheet.call("embed", { bytes: 800_000 })).rejects.toThrow("at most 750 KiB");
+  await sheet.call("embed", { bytes: 700_000 });
+
+  expect(notesIn(await sheet.yjsDocument()).length).toBe(2_000_000);
+});
+
+test("a read-only method cannot edit", async () => {
+  await expect(sheet.call("appendInARead")).rejects.toThrow("may not write");
+});
+
+test("after a deletion the document is empty, and the room can write again", async () => {
+  await tenure.runsPerTurn(1);
+  await sheet.call("append", { text: "old" });
+
+  expect(await sheet.call("erase")).toBe("");
+  await sheet.call("append", { text: "new" });
+
+  expect(notesIn(await sheet.yjsDocument())).toBe("new");
+});
+
+test.for(["note", "kept-note"])("a %s forgets an edit that it has refused", async (type) => {
+  await tenure.runsPerTurn(1);
+  const note = tenure.object<Note>(type, "one");
+  await expect(note.connect()).rejects.toThrow("say who you are");
+  const [ann, bob] = [await note.connect({ user: "ann" }), await note.connect({ user: "bob" })];
+
+  await expect(bob.sendYjsUpdate(typing("rude"))).rejects.toThrow("mind your language");
+  const update = typing("kind");
+  await ann.sendYjsUpdate(update);
+
+  expect(notesIn(await note.call("copy"))).toBe("kind");
+  expect(await note.call("editSizes")).toEqual([update.length]);
+  expect(await bob.isOpen()).toBe(false);
+});
