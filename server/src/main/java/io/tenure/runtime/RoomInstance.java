@@ -76,7 +76,8 @@ public final class RoomInstance implements ObjectType.Instance {
   }
 
   public RoomDocument.Position apply(ByteString update) {
-    return orFailTurn(() -> document.apply(update, own.state()));
+    GuardedState state = writableState();
+    return orFailTurn(() -> document.apply(update, state));
   }
 
   public OptionalLong ownAuthor() {
@@ -86,9 +87,18 @@ public final class RoomInstance implements ObjectType.Instance {
   /** The same as {@link #apply}, for an update that the room has made under this client id. */
   public RoomDocument.Position applyOwn(ByteString update, long author) {
     if (!ownAuthor().equals(OptionalLong.of(author))) {
-      document.setOwnAuthor(author, generation, own.state());
+      document.setOwnAuthor(author, generation, writableState());
     }
     return apply(update);
+  }
+
+  private GuardedState writableState() {
+    GuardedState state = own.state();
+    if (!state.isWritable()) {
+      throw state.remember(
+          new Violation("a constructor or a read-only call may not write to the document"));
+    }
+    return state;
   }
 
   /** As an operator's deletion, it keeps editors from bringing the content back. */

@@ -83,7 +83,7 @@ final class EmbeddedYjs extends Yjs {
       return position();
     }
     UpdateSplitter parts = unlessMalformed(() -> new UpdateSplitter(update));
-    String id = "of the room after " + lastEvent();
+    String id = "own-after-" + lastEvent();
     int count = 0;
     while (parts.hasNext()) {
       ByteString part = unlessMalformed(parts::next);
