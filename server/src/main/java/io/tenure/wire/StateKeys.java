@@ -66,9 +66,6 @@ public final class StateKeys {
   public static final ByteString HAS_SENT_TO_SOCKETS =
       ByteString.copyFrom(new byte[] {(byte) 0xfd, 1});
 
-  /** The keys of the steps that unfinished effects have saved start so. */
-  public static final ByteString EFFECT_STEPS = ByteString.copyFrom(new byte[] {(byte) 0xfd, 8});
-
   /** Its value says how far the stream of each lane's raw sockets has got. */
   public static final ByteString RAW_STREAMS = ByteString.copyFrom(new byte[] {(byte) 0xfd, 2});
 
@@ -77,6 +74,9 @@ public final class StateKeys {
 
   /** The same for its attachment. */
   public static final ByteString RAW_ATTACHMENT = ByteString.copyFrom(new byte[] {(byte) 0xfd, 4});
+
+  /** The keys of the steps that unfinished effects have saved start so. */
+  public static final ByteString EFFECT_STEPS = ByteString.copyFrom(new byte[] {(byte) 0xfd, 8});
 
   /** Its value counts the closes of sockets. Every key after it is that of a recent close. */
   public static final ByteString CLOSED_SOCKETS = ByteString.copyFrom(new byte[] {(byte) 0xfe});

@@ -21,6 +21,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SharePlannerTest {
   private final ModelShards shards = new ModelShards();
@@ -194,6 +196,49 @@ class SharePlannerTest {
     }
 
     assertThat(shards.partsMoved).isZero();
+  }
+
+  @Test
+  void someShardAlwaysHasABurst_butNoneForLong_nothingMoves() {
+    found(4);
+    for (int burst = 0; burst < 60; burst++) {
+      int busy = inA().get(burst % inA().size()).getId();
+      shards.calls = part -> part.home() == busy ? 10 : 4;
+      fleet.run(10);
+    }
+
+    assertThat(shards.partsMoved).isZero();
+  }
+
+  @Test
+  void aBurstComesJustAfterAShardHasLongHadNoLeader_nothingMoves() {
+    found(2);
+    int busy = inA().getFirst().getId();
+    shards.isSilent = shard -> shard == busy;
+    fleet.run(40);
+    shards.calls = part -> part.home() == busy ? 4 : 1;
+    fleet.run(10);
+    shards.isSilent = _ -> false;
+    fleet.run(5);
+    shards.calls = _ -> 1;
+    fleet.run(100);
+
+    assertThat(shards.partsMoved).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aShardServesFewerCallsThanItDid_itGetsMoreShares_unlessTheRestAreRefused(boolean refuses) {
+    found(4);
+    int slow = inA().getFirst().getId();
+    shards.calls = _ -> 10;
+    fleet.run(100);
+
+    shards.calls = part -> part.home() == slow ? 4 : 10;
+    fleet.refusedPerSecond = refuses ? 6 * Shares.COUNT : 0;
+    fleet.run(200);
+
+    assertThat(shards.partsMoved == 0).isEqualTo(refuses);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.tenure.host.object;
 
+import static java.util.Comparator.comparingLong;
+
 import io.tenure.host.calls.CallingTurn;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.turn.Turn;
@@ -10,6 +12,7 @@ import io.tenure.wire.Methods;
 import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
+import java.util.function.Predicate;
 
 /**
  * The part of a {@link TurnRunner}'s work that involves other objects: turns that call them, steps
@@ -27,7 +30,7 @@ final class CallOuts {
   private final LiveObject live;
 
   CallOuts(TurnRunner runner) {
-    this.runner = runner;
+    this.runner = runner.pin();
     this.activation = runner.activation;
     this.tenancy = runner.tenancy;
     this.waiting = runner.waiting;
@@ -147,9 +150,9 @@ final class CallOuts {
     // While another turn uses the cache, the object is not prepared, and a signal changes no row.
     Turn turn = runner.phase == TurnRunner.Phase.WORKING ? Turn.onEmptyState() : live.newTurn();
     var answer = (Start.Answer) request.work.prepare(request, activation, turn);
-    runner
-        .committer()
-        .send(runner.committer().commit(request, turn, answer.record(), answer.reply()));
+    tenancy.committer.send(
+        activation,
+        tenancy.committer.commit(activation, request, turn, answer.record(), answer.reply()));
     if (wasLocked) {
       activation.promiseChanged();
     }
@@ -160,6 +163,19 @@ final class CallOuts {
       runner.woundWait().giveUpHopelessCalls(tenancy.nanoTime());
       var _ = new Expiry(runner).dropExpired();
     }
+  }
+
+  /**
+   * The first call has waited for another object in vain. Its client's retries are queued behind
+   * it, and each would probably keep the object for as long again. A socket's keep their order.
+   */
+  void letOtherMethodsPass(Request failed) {
+    Predicate<Request> isAlike =
+        it ->
+            it.work instanceof Work.Invoke
+                && !it.call.hasOrder()
+                && it.call.getMethod().equals(failed.call.getMethod());
+    waiting.demote(isAlike, comparingLong(Request::queuedNanos), /* keepsFirst= */ true);
   }
 
   /** Returns false if no callee has to be heard before the run is committed. */

@@ -79,6 +79,11 @@ public final class Raft {
     return roles.following == null ? 0 : roles.following.takeSyncDelayNanos();
   }
 
+  /** How long a proposal can wait without making its commit much slower. Only a leader knows. */
+  public long patienceNanos() {
+    return roles.leading == null ? 0 : roles.leading.syncDelayNanos() / 2;
+  }
+
   /** To be called {@link #BEATS_PER_ELECTION_TIMEOUT} times a time-out, unless it is a follower. */
   public void beat(long nowNanos) {
     roles.beat(nowNanos);
@@ -308,6 +313,11 @@ public final class Raft {
       roles.leading.feeds.all.forEach(feed -> saved.put(feed.peer, feed.savedIndex));
     }
     return saved;
+  }
+
+  /** About the least that a leader has lately seen. 0 if it has not timed this peer. */
+  public long roundTripNanos(ReplicaId peer) {
+    return feedOf(peer) == null ? 0 : feedOf(peer).roundTripNanos;
   }
 
   /** It includes the entries that are not on disk yet, since a peer may have acknowledged them. */
