@@ -61,6 +61,17 @@ async function checkRules(type) {
   assert.equal(notesOf(await roomsOwnCopy(room)), "");
 }
 
+/** A slow turn usually costs its process, and with that the document which it has built. */
+async function buildLargeDocument() {
+  const [writer, reader] = [enter("sheet", "large"), enter("sheet", "large")];
+  await synced(writer, reader);
+  writer.doc.getText("notes").insert(0, "x".repeat(200_000));
+  await until("the large edit", () => notesOf(reader.doc) !== "");
+  const builder = await call("sheet/large", "compute", { millis: 1000 });
+  assert.equal(await call("sheet/large", "compute", { millis: 0 }), builder);
+  [writer, reader].forEach((client) => client.leave());
+}
+
 async function editThroughHarm() {
   const clients = edges.map((edge, at) => enter("note", "busy", `user${at}`, new Y.Doc(), edge));
   await synced(...clients);
@@ -83,4 +94,5 @@ async function editThroughHarm() {
 
 await Promise.all([checkRules("note"), checkRules("page")]);
 await closedWith(4400, enter("banker", "no room"));
+await buildLargeDocument();
 await editThroughHarm();

@@ -36,6 +36,18 @@ export class Sheet extends YjsRoom {
     this.#notes.insert(0, "x");
   }
 
+  /** Stands in for a document that takes long to build. */
+  @readOnly
+  compute({ millis }: { millis: number }) {
+    const { user, system } = process.cpuUsage();
+    const usedMillis = () => {
+      const used = process.cpuUsage({ user, system });
+      return (used.user + used.system) / 1000;
+    };
+    while (usedMillis() < millis);
+    return process.pid;
+  }
+
   embed({ bytes }: { bytes: Integer }) {
     this.document(Y).getMap("files").set("file", new Uint8Array(bytes));
   }

@@ -10,17 +10,23 @@ import java.util.function.LongConsumer;
 
 /** Keeps a script's copy of its Yjs document in step with the room's. Updates travel in base64. */
 final class ScriptRoom {
+  private static final int LARGE_BYTES = 128 << 10;
+
   private ScriptRoom() {}
 
   /** {@code beforeCopying} hears how many bytes the updates have. */
-  static void serve(Frame in, Frame.Builder answer, LongConsumer beforeCopying) {
+  static void serve(Frame in, Frame.Builder answer, Worker worker, LongConsumer beforeCopying) {
     RoomInstance room = RoomInstance.running();
     switch (in.text()) {
       case "author" -> room.ownAuthor().ifPresent(answer::add);
       case "since" -> {
         Changes changes =
             room.since(in.hasMore() ? new Position(in.number(), in.count(), in.number()) : null);
-        beforeCopying.accept(changes.updates().stream().mapToLong(ByteString::size).sum());
+        long bytes = changes.updates().stream().mapToLong(ByteString::size).sum();
+        beforeCopying.accept(bytes);
+        if (bytes >= LARGE_BYTES) {
+          worker.noteLargeDocument();
+        }
         add(changes.position(), answer);
         changes.updates().forEach(update -> add(update, answer));
       }

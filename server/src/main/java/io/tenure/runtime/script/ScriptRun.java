@@ -41,6 +41,9 @@ final class ScriptRun {
 
   private Frame.Builder nextAnswer;
 
+  /** Null for a run that is replayed. */
+  private Worker servedWorker;
+
   ScriptRun(ScriptObject object, ScriptType.Method method, Arguments arguments) {
     this.object = object;
     this.method = method;
@@ -57,6 +60,7 @@ final class ScriptRun {
 
   /** Returns the result, or throws what stands for the script's failure. */
   Outcome runOn(Worker worker, Frame.Builder start) throws IOException {
+    servedWorker = worker;
     state.listenToReads(this::prepareToCopy);
     try {
       return runToItsEnd(worker, start);
@@ -216,7 +220,7 @@ final class ScriptRun {
       case "cancelEffect" -> answer.add(object.cancelEffect(in.text()));
       case "randomId" -> answer.add(object.randomId());
       case "sql" -> ScriptSql.run(object.sql(), in, answer, this::prepareToCopy);
-      case "yjs" -> ScriptRoom.serve(in, answer, this::prepareToCopy);
+      case "yjs" -> ScriptRoom.serve(in, answer, servedWorker, this::prepareToCopy);
       case "savepoint" -> ScriptSql.savepoint(object.sql(), in);
       case "migrate" -> ScriptSql.migrate(object.sql(), in);
       case "withdrawMigration" -> object.sql().withdrawMigration(in.count(), in.text());

@@ -51,6 +51,7 @@ final class Worker implements TurnThread.Deputy {
   private volatile long cpuNanos;
   private volatile long firstAskedNanos;
   private volatile boolean stopsIfSlow;
+  private volatile boolean isBuildingDocument;
   private volatile boolean isSlow;
   private volatile boolean isSpent;
   private volatile int core = SharedCore.ANY;
@@ -92,11 +93,20 @@ final class Worker implements TurnThread.Deputy {
   void beginTurn() {
     cpuAtFirstAskNanos = NOT_ASKED;
     stopsIfSlow = false;
+    isBuildingDocument = false;
     isSlow = false;
     moveTo(SharedCore.stayHere());
     if (Thread.currentThread() instanceof TurnThread thread) {
       thread.setDeputy(this);
     }
+  }
+
+  /**
+   * The present turn builds a large Yjs document, which later turns will use. If that cost the
+   * process its priority, and so its life, every turn would have to build the document again.
+   */
+  void noteLargeDocument() {
+    isBuildingDocument = true;
   }
 
   /** For a batch, in which a slow call must neither hold up the others nor get them blamed. */
@@ -162,7 +172,7 @@ final class Worker implements TurnThread.Deputy {
    */
   @Override
   public void lowerPriority(int niceness) {
-    if (niceness == LOWEST_PRIORITY && process.isAlive()) {
+    if (niceness == LOWEST_PRIORITY && !isBuildingDocument && process.isAlive()) {
       markSpent();
       Niceness.set((int) process.pid(), niceness);
     }
