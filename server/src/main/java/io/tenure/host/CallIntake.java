@@ -28,6 +28,7 @@ import io.tenure.wire.Call;
 import io.tenure.wire.Methods;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -35,8 +36,6 @@ import java.util.function.IntFunction;
 
 /** Takes the calls that reach one of a host's loops, up to the queues of their objects. */
 final class CallIntake {
-  /** More calls' objects would push each other out of the processor's nearest caches. */
-  static final int MOST_TOGETHER = 64;
 
   final HostAdmission admission;
   final HotObjects hotObjects;
@@ -86,7 +85,8 @@ final class CallIntake {
     if (count == 0) {
       return;
     }
-    Activation[] found = prefetcher.find(calls, count);
+    Activation[] found =
+        prefetcher.find(count == calls.length ? calls : Arrays.copyOf(calls, count));
     long wallMillis = context.loop().wallMillis();
     long nowNanos = context.nanoTime();
     for (int i = 0; i < count; i++) {

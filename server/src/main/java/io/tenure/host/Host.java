@@ -13,6 +13,7 @@ import io.tenure.host.object.Activation;
 import io.tenure.host.object.CallCheck;
 import io.tenure.host.object.DeploymentFence;
 import io.tenure.host.object.HostContext;
+import io.tenure.host.object.Prefetcher;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.shard.ShardClient;
 import io.tenure.host.state.MemoryBudget;
@@ -320,7 +321,7 @@ public final class Host implements Receiver {
   /** Calls that follow each other are taken together. */
   @Override
   public void receiveAll(Address from, List<Message> messages) {
-    var calls = new Call[Math.min(messages.size(), CallIntake.MOST_TOGETHER)];
+    var calls = new Call[Math.min(messages.size(), Prefetcher.MOST_TOGETHER)];
     int count = 0;
     for (int i = 0; i < messages.size(); i++) {
       Message message = messages.get(i);

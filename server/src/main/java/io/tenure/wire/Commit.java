@@ -64,6 +64,9 @@ public final class Commit {
   private boolean hasSystemWrites;
   private RareParts rare;
 
+  /** Null until it is asked for. Two threads may both make it. */
+  private List<Entry> systemWrites;
+
   /** Checks the form of every part, so that nothing else has to. Rare parts are decoded later. */
   Commit(byte[] bytes, int start, int end) {
     this.bytes = bytes;
@@ -186,13 +189,22 @@ public final class Commit {
     if (!hasSystemWrites) {
       return List.of();
     }
+    List<Entry> known = systemWrites;
+    if (known == null) {
+      known = findSystemWrites();
+      systemWrites = known;
+    }
+    return known;
+  }
+
+  private List<Entry> findSystemWrites() {
     List<Entry> found = new ArrayList<>();
     for (Parts parts = parts(); parts.nextWrite(); ) {
       if (isSystemKey(parts.keyStart, parts.keyEnd)) {
         found.add(parts.sharedEntry());
       }
     }
-    return found;
+    return List.copyOf(found);
   }
 
   /** Copies of all its writes, in order. */

@@ -3,6 +3,8 @@ package io.tenure.runtime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonIdentityInfo;
+import com.fasterxml.jackson.annotation.ObjectIdGenerators;
 import io.tenure.api.DurableObject;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.api.spi.ReusedParser;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +73,28 @@ class ReusedJsonTest {
     assertThat(reuses).isGreaterThan(5_000);
   }
 
+  @Test
+  void namesThatRecur_areMadeOnce_butAThreadKeepsOnlyFew() {
+    // Whatever earlier tests have left, a parser that learns names comes within so many texts.
+    IntStream.range(0, 10_000).forEach(_ -> nameIn("usual"));
+    String usual = nameIn("usual");
+    assertThat(nameIn("usual")).isSameAs(usual);
+
+    IntStream.range(0, 40).forEach(i -> nameIn(i + "x".repeat(1000)));
+
+    assertThat(nameIn("usual")).isEqualTo(usual).isNotSameAs(usual);
+  }
+
+  private static String nameIn(String name) {
+    byte[] text = ("{\"" + name + "\":1}").getBytes(UTF_8);
+    ReusedParser in = ReusedParser.of(text, 0, text.length);
+    in.nextToken();
+    String read = in.nextName();
+    while (in.nextToken() != null) {}
+    in.release();
+    return read;
+  }
+
   private static List<Object> tokens(JsonParser in, int steps, boolean readsStrings) {
     List<Object> seen = new ArrayList<>();
     try {
@@ -111,7 +136,33 @@ class ReusedJsonTest {
     }
   }
 
+  @JsonSerialize(using = NoteWriter.class)
+  public record Note() {}
+
+  public static final class NoteWriter extends ValueSerializer<Note> {
+    @Override
+    public void serialize(Note value, JsonGenerator out, SerializationContext context) {
+      out.writePOJO(context.getAttribute("note"));
+      context.setAttribute("note", "secret");
+    }
+  }
+
+  @JsonIdentityInfo(generator = ObjectIdGenerators.IntSequenceGenerator.class)
+  public static final class Numbered {
+    public int value;
+  }
+
   public static final class Writer extends DurableObject {
+    private static final Numbered SHARED = new Numbered();
+
+    public Note note() {
+      return new Note();
+    }
+
+    public Numbered numbered() {
+      return SHARED;
+    }
+
     public Odd odd() {
       return new Odd();
     }
@@ -146,6 +197,17 @@ class ReusedJsonTest {
 
     assertThat(object.call("plain")).isEqualTo("['é',1.0E30]");
     assertThat(object.run("odd")).isEqualTo(first);
+  }
+
+  @Test
+  void attributesAndIdsOfOneResult_areUnknownToTheNext() {
+    TestObject object = TestObject.of(Writer.class);
+    for (int i = 0; i < 10; i++) {
+      assertThat(object.call("note")).isEqualTo("null");
+    }
+    for (int i = 0; i < 10; i++) {
+      assertThat(object.call("numbered")).isEqualTo("{'@id':1,'value':0}");
+    }
   }
 
   @Test

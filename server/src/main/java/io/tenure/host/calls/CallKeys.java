@@ -23,6 +23,9 @@ import java.util.stream.Stream;
  * draws the same ids.
  */
 final class CallKeys {
+  private static final ThreadLocal<MessageDigest> DIGEST =
+      ThreadLocal.withInitial(CallKeys::newDigest);
+
   private CallKeys() {}
 
   /**
@@ -97,8 +100,12 @@ final class CallKeys {
   }
 
   private static byte[] sha256(String text) {
+    return DIGEST.get().digest(text.getBytes(UTF_8));
+  }
+
+  private static MessageDigest newDigest() {
     try {
-      return MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8));
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JVM has SHA-256", e);
     }

@@ -306,7 +306,10 @@ public final class CallingTurn {
     if (progress.getWritingCalls() > CallJournal.MAX_CALLS) {
       return Optional.of(TOO_MANY_CALLS);
     }
-    long bytes = progress.getStepsList().stream().mapToLong(ListedStep::getBytes).sum();
+    long bytes = 0;
+    for (ListedStep step : progress.getStepsList()) {
+      bytes += step.getBytes();
+    }
     return bytes > Limits.CALLEES_WRITTEN_BYTES
         ? Optional.of(CALLEES_WRITE_TOO_MUCH)
         : Optional.empty();
@@ -695,16 +698,21 @@ public final class CallingTurn {
       messaging.transactions.increment();
     }
     CallProgress progress = transaction.getProgress();
-    boolean isOver = request.isOverAfter(outcome);
+    if (request.isSavedWork()) {
+      releaseSpentAnswers(progress, request.isOverAfter(outcome));
+    }
+    close(decision == null ? List.of() : progress.getStepsList());
+  }
+
+  private void releaseSpentAnswers(CallProgress progress, boolean isOver) {
     boolean hasNewKeys = !request.independentKeys().equals(transaction.getRootKeys());
     List<KeyedCall> spent =
         progress.getKeyedCallsList().stream()
             .filter(it -> isOver || (hasNewKeys && it.hasFingerprint()))
             .toList();
-    if (request.isSavedWork() && !spent.isEmpty()) {
+    if (!spent.isEmpty()) {
       activation.onceDurable(new AnswerRelease(activation.tenancy(), activation.object(), spent));
     }
-    close(decision == null ? List.of() : progress.getStepsList());
   }
 
   /**

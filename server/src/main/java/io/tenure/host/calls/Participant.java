@@ -338,17 +338,22 @@ public final class Participant {
 
   /** Returns -1 if the step is not here. */
   private int indexOf(TransactionId transaction, MessageId step) {
-    return step != null && isHeldBy(transaction)
-        ? lock.steps.stream().map(Step::id).toList().indexOf(step)
-        : -1;
+    int count = isHeldBy(transaction) ? lock.steps.size() : 0;
+    for (int i = 0; i < count; i++) {
+      if (lock.steps.get(i).id.equals(step)) {
+        return i;
+      }
+    }
+    return -1;
   }
 
   /** Null if the transaction has no step in this object. */
   private MessageId listedStepIn(Transaction transaction) {
-    return transaction.getProgress().getStepsList().stream()
-        .filter(it -> it.getObject().equals(activation.object()))
-        .map(ListedStep::getStep)
-        .findFirst()
-        .orElse(null);
+    for (ListedStep step : transaction.getProgress().getStepsList()) {
+      if (step.getObject().equals(activation.object())) {
+        return step.getStep();
+      }
+    }
+    return null;
   }
 }

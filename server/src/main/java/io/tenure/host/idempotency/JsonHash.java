@@ -33,12 +33,18 @@ final class JsonHash {
   private static final int END = -1;
   private static final long MARK = Hashes.of(MarkedSets.MARK) + 1;
 
+  private static final ThreadLocal<long[]> NAMES = ThreadLocal.withInitial(() -> new long[48]);
+
   private final byte[] text;
   private final int end;
 
   /** Whether an array that begins with {@link MarkedSets#MARK} is a set, whose order is ignored. */
   private final boolean hasMarks;
 
+  /** The hashes of the names so far in the objects that are open, as far as they fit. */
+  private final long[] names = NAMES.get();
+
+  private int nameCount;
   private int at;
 
   JsonHash(ByteString json, boolean hasMarks) {
@@ -88,14 +94,25 @@ final class JsonHash {
     if (takes('}')) {
       return sum;
     }
-    var names = new Names();
+    int firstName = nameCount;
+    Set<Long> furtherNames = null;
     do {
       require(peek() == '"');
       long name = string(/* isName= */ true);
-      require(names.add(name) && takes(':'));
+      for (int i = firstName; i < nameCount; i++) {
+        require(names[i] != name);
+      }
+      if (nameCount < names.length) {
+        names[nameCount++] = name;
+      } else {
+        furtherNames = furtherNames != null ? furtherNames : new HashSet<>();
+        require(furtherNames.add(name));
+      }
+      require(takes(':'));
       sum += ofMember(name, value(depth));
     } while (takes(','));
     require(takes('}'));
+    nameCount = firstName;
     return sum;
   }
 
@@ -249,31 +266,6 @@ final class JsonHash {
   private static void require(boolean holds) {
     if (!holds) {
       throw new Malformed();
-    }
-  }
-
-  /** The hashes of one object's names. Most objects have so few that they need no table. */
-  private static final class Names {
-    private long first;
-    private long second;
-    private long third;
-    private long fourth;
-    private int count;
-    private Set<Long> others;
-
-    /** Returns false if it has that one already. */
-    boolean add(long name) {
-      if (count > 0 && (name == first || name == second || name == third || name == fourth)) {
-        return false;
-      } else if (++count > 4) {
-        others = others != null ? others : new HashSet<>();
-        return others.add(name);
-      }
-      fourth = third;
-      third = second;
-      second = first;
-      first = name;
-      return true;
     }
   }
 }

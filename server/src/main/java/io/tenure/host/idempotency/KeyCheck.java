@@ -65,6 +65,11 @@ public final class KeyCheck {
     oldKeys = null;
   }
 
+  /** Reads both its ends, to bring it into the processor's cache. The sum means nothing. */
+  public int touch() {
+    return (int) newestStoredMillis + (oldKeys == null ? 0 : 1);
+  }
+
   /** The most that a lookup may bring, unless that is tiny. */
   public int largestResultBytes() {
     return largestResultBytes;

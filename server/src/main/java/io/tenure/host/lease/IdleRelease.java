@@ -28,7 +28,12 @@ public record IdleRelease(Duration soonest, Duration latest) {
   }
 
   public boolean isDue(long idleNanos, int longestPauseMillis) {
-    long patienceNanos = PAUSES_WAITED * MILLISECONDS.toNanos(longestPauseMillis);
-    return idleNanos >= Math.clamp(patienceNanos, soonest.toNanos(), latest.toNanos());
+    return idleNanos >= patienceNanos(longestPauseMillis);
+  }
+
+  /** For how long an object may be idle. */
+  public long patienceNanos(int longestPauseMillis) {
+    long wantedNanos = PAUSES_WAITED * MILLISECONDS.toNanos(longestPauseMillis);
+    return Math.clamp(wantedNanos, soonest.toNanos(), latest.toNanos());
   }
 }

@@ -98,11 +98,16 @@ public final class Activation extends TimedResident
   int touch(int depth) {
     int own =
         switch (depth) {
-          case 0 -> chargedBytes + (int) attached.usedSinceCallNanos;
+          case 0 -> object.hashCode() + (int) attached.usedSinceCallNanos;
           case 1 -> object.length() + attached.touchSubscriptions();
           default -> 0;
         };
     return own + (live == null ? 0 : live.touch(depth));
+  }
+
+  /** It lies in several lines of the processor's cache. */
+  int touchItself() {
+    return chargedBytes + (int) lastUsedNanos() + (closed ? 1 : 0);
   }
 
   /** Returns null unless this socket's call is the next of its subscription, which then ends. */

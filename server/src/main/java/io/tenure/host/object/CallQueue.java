@@ -163,6 +163,9 @@ final class CallQueue {
 
   /** The predicate sees each call once, in order. */
   List<Request> takeOut(Predicate<Request> which) {
+    if (waiting.isEmpty()) {
+      return List.of();
+    }
     List<Request> taken = waiting.stream().filter(which).toList();
     waiting.removeAll(Set.copyOf(taken));
     return taken;

@@ -104,10 +104,11 @@ public final class LiveObject {
   /** See {@link Activation#touch}. */
   int touch(int depth) {
     if (depth == 0) {
-      return cacheLimitBytes + (int) lastTurnEndedNanos;
+      return cacheLimitBytes + (int) (epoch + lastTurnEndedNanos) + (instance == null ? 0 : 1);
     }
-    int sum = cache.touch(depth - 1) + (instance == null ? 0 : instance.touch(depth - 1));
-    return depth == 1 ? sum + keys.largestResultBytes() : sum;
+    int sum =
+        cache.touch(depth - 1) + (instance == null || depth > 2 ? 0 : instance.touch(depth - 1));
+    return depth == 1 ? sum + keys.touch() : sum;
   }
 
   Quarantine quarantine() {

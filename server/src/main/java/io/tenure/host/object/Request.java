@@ -191,7 +191,10 @@ public final class Request extends CallingRequest {
 
   /** For {@link Response#touch}. */
   int touch() {
-    return (int) (arrivedNanos + call.getId()) + call.body().size();
+    return (int) (arrivedNanos + call.getId())
+        + call.recordBytes()
+        + (meters == null ? 0 : 1)
+        + (calls() == null ? 0 : 1);
   }
 
   /** If not null, no code runs, and this is the answer unless the key has one already. */

@@ -42,7 +42,8 @@ public record Response(
 
   @Override
   public int touch() {
-    return request.touch() + reply.getValue().size();
+    int own = request.touch() + reply.getValue().size();
+    return events == null ? own : own + events.getDataCount() + subscribers.size();
   }
 
   @Override

@@ -89,6 +89,12 @@ public abstract class TimedResident extends Resident {
     return tenancy.shared.idleRelease().isDue(nowNanos - lastUsedNanos, longestPauseMillis);
   }
 
+  /** How long it has until then. A call can only put that off. */
+  public long nanosUntilIdleTooLong(long nowNanos) {
+    return tenancy.shared.idleRelease().patienceNanos(longestPauseMillis)
+        - (nowNanos - lastUsedNanos);
+  }
+
   /** About how often it has been called in the last few seconds. */
   public double callsPerSecond() {
     long nowNanos = tenancy.nanoTime();

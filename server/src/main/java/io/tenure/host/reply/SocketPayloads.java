@@ -9,7 +9,7 @@ public final class SocketPayloads {
   private SocketPayloads() {}
 
   public static int bytesOf(List<SocketOutput> outputs) {
-    return outputs.stream().mapToInt(output -> of(output).size()).sum();
+    return outputs.isEmpty() ? 0 : outputs.stream().mapToInt(output -> of(output).size()).sum();
   }
 
   public static ByteString of(SocketOutput output) {

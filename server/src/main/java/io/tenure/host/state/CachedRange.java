@@ -88,9 +88,24 @@ public final class CachedRange {
     return OVERHEAD_BYTES + largeBytes + rows.length + Integer.BYTES * slots.length;
   }
 
-  /** Reads the start of both arrays, to bring it into the processor's cache. */
-  int touch() {
-    return slots.length + rows.length;
+  /**
+   * Reads what lies so many links from here, to bring it into the processor's cache. Most turns
+   * begin with a field's head, which is among the first rows, and many add a row after the last.
+   */
+  int touch(int depth) {
+    if (depth == 0) {
+      return lastUsedTurn + (int) lastBatch + (slots == NO_SLOTS ? 0 : 1);
+    } else if (depth == 1) {
+      return slots.length + rows.length + from.length + to.length;
+    }
+
+    int last = slots.length - 1;
+    return last <= 0
+        ? 0
+        : rows[startOf(0)]
+            + rows[startOf(1)]
+            + rows[startOf(last)]
+            + rows[Math.min(end, rows.length - 1)];
   }
 
   /**

@@ -78,10 +78,7 @@ public final class StateCache {
     if (depth == 0 || first == null) {
       return bytes;
     }
-    int sum = depth == 1 ? first.lastUsedTurn : first.touch();
-    return latest == null
-        ? sum
-        : sum + (depth == 1 ? latest.lastUsedTurn : latest.touch() + latest.from.length);
+    return first.touch(depth - 1) + (latest == null ? 0 : latest.touch(depth - 1));
   }
 
   public void startTurn() {

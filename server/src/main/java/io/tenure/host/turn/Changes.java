@@ -8,8 +8,8 @@ import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.RareParts;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * All that a turn has done to its object, but has not committed.
@@ -26,7 +26,8 @@ public record Changes(
     long erasingBytes) {
   /** Those of a commit, after some writes that it may replace. */
   public static Changes of(List<Entry> earlier, Commit commit, List<SocketOutput> socketOutputs) {
-    List<Entry> writes = Stream.concat(earlier.stream(), commit.copyOfWrites().stream()).toList();
+    List<Entry> writes = new ArrayList<>(earlier);
+    writes.addAll(commit.copyOfWrites());
     return new Changes(writes, commit.copyOfEvents(), commit.rare(), socketOutputs, List.of(), 0);
   }
 
@@ -58,7 +59,7 @@ public record Changes(
   }
 
   long postedBytes() {
-    return posted.stream().mapToLong(it -> it.json().size()).sum();
+    return posted.isEmpty() ? 0 : posted.stream().mapToLong(it -> it.json().size()).sum();
   }
 
   public long bytes() {

@@ -1,5 +1,6 @@
 package io.tenure.runtime.loading;
 
+import io.tenure.runtime.TurnState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -46,6 +47,10 @@ public final class BrokenClasses {
   /** The classes that this failure shows to be broken by accident. They might work another time. */
   static List<String> namesIn(Throwable thrown) {
     try {
+      // Every run that is cut short at a call or a load ends with one.
+      if (thrown instanceof TurnState.NotLoaded && thrown.getCause() == null) {
+        return List.of();
+      }
       return Stream.iterate(thrown, each -> each != null, Throwable::getCause)
           .limit(MAX_CAUSES)
           .flatMap(BrokenClasses::namedBy)

@@ -2,6 +2,7 @@ package io.tenure.runtime.outgoing;
 
 import com.google.protobuf.ByteString;
 import io.tenure.api.spi.JsonMapping;
+import io.tenure.runtime.values.ByteSpan;
 import java.util.AbstractMap;
 import java.util.HashMap;
 import java.util.Set;
@@ -24,12 +25,25 @@ public final class MarkedSets extends JsonGeneratorDelegate {
 
   /** Returns {@code plain}, which is the value's ordinary JSON, if the value has no set. */
   static ByteString encode(Object value, ByteString plain) {
+    if (!mayHaveArray(plain)) {
+      return plain;
+    }
     ByteString.Output text = ByteString.newOutput();
     var out = new MarkedSets(JsonMapping.VALUES.createGenerator(text));
     try (out) {
       JsonMapping.VALUES.writer().forType(Object.class).writeValue(out, value);
     }
     return out.hasMarked ? text.toByteString() : plain;
+  }
+
+  private static boolean mayHaveArray(ByteString json) {
+    var span = new ByteSpan(json);
+    for (int at = span.start(); at < span.end(); at++) {
+      if (span.array()[at] == '[') {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

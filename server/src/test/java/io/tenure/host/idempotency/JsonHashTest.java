@@ -76,6 +76,20 @@ class JsonHashTest {
   }
 
   @Test
+  void manyMembers_anyThatComesTwiceIsNoticed() {
+    String members =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "\"" + i + "\":{\"0\":1,\"x\":2}")
+            .collect(joining(","));
+    assertThat(hashOf("{" + members + "}", false))
+        .isPresent()
+        .isEqualTo(ofTokens("{" + members + "}", false));
+    for (int twice = 0; twice < 100; twice++) {
+      assertThat(hashOf("{" + members + ",\"" + twice + "\":0}", false)).isEmpty();
+    }
+  }
+
+  @Test
   void nesting_isLimitedAsForArguments() {
     for (int depth : List.of(499, 500, 501, 1_000_000)) {
       String text = "[".repeat(depth) + "]".repeat(depth);

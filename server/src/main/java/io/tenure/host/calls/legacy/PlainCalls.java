@@ -212,6 +212,9 @@ public final class PlainCalls {
 
   /** Whether the run has repeated a call, but not yet a later one that may have undone it. */
   private boolean reliesOnUndoneCall() {
+    if (log.getAppliedCount() == 0 && owed.isEmpty()) {
+      return false;
+    }
     return Stream.concat(log.getAppliedList().stream().map(LoggedCall::getId), owed.stream())
         .anyMatch(id -> !made.contains(id) && mayHaveUndone(id, repeated));
   }
