@@ -3,7 +3,7 @@
 ## The problem
 
 The check from outside broke its 10 s whenever nodes with two cores had just started, mostly for a few busy objects. One served two calls a second, although its turns took 0.1 ms.
-The waits that were booked to `move-from-frozen:400` began in the fault before it, `all-killed:503`, so they are of this kind too.
+The waits that were booked to `move-from-frozen:400` began in the fault before it, `all-killed:503`, so they are probably of this kind too.
 
 ## Where the time went
 
@@ -45,4 +45,4 @@ Once busy objects were served, what remained were transactions. A call of a turn
 | Calls that a turn waits for have their own line in the intake | Such a call passes 5,000 messages, in `HostAdmissionTest` |
 | After a turn's time-out, its method's calls go behind the object's others | Another call waits for one attempt, and not for all three, in `ObjectCallsTest` |
 
-They were not timed apart on real nodes.
+They were not timed one by one on real nodes. [The runs](outside-runs.md#runs-around-the-changes-for-late-hosts) show what they gain together.

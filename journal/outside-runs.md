@@ -505,3 +505,28 @@ Every other fault stayed within 9.8 s. Both breaches are on a cold JVM with two 
 It had twelve cores of an otherwise idle machine, but for the end of the suite in its first minute. A time limit of ours ended it after the nodes had been stopped, so `judge.js` judged its record afterwards.
 Of 764,271 requests none was lost, doubled or answered wrongly, and 29 promises were kept. **Promises 8 and 31 broke,** both in `move-from-frozen:400`: 11 waits were over 10 s, up to 15.8 s, and 9 alarms were late. The two examples that we read began about 16 s before the freeze.
 02eea3b8 once had waits of 12.2 s in that fault. The cause has not been looked for. The cold start stayed within 9.3 s this time, and the moves to restarted nodes within 4.9 s.
+
+## Runs around the changes for late hosts
+
+These were made to [find the cause](late-hosts.md) of the waits above, while builds and tests used the machine's other cores. All but the first and the last had a patch that logs what busy objects wait for.
+Those marked *cut* were ended once their faults were over, so only their waits were judged. The others lost no write and gave no wrong answer.
+
+| Code | Options | Cores | Owed waits over 10 s | The longest, s |
+|---|---|--:|--:|--:|
+| 3b49e20f | `--pin --cores 2 --rate 1200 --faults fill,all-killed:503,move-from-frozen:400` | 8 | 0 | 8.5 |
+| 3b49e20f, profiled | The same, with `--warm 15 --faults all-killed:503`; cut | 8 | 0 | 6.5 |
+| 3b49e20f, profiled | `--rate 400`, a cold start; cut | 3 | 766 | 31.0 |
+| 3b49e20f | The same; cut | 3 | 10 | 11.5 |
+| With `Rows`, the rehearsal's pause and no pressure from a cold host | The same; cut | 3 | 10 | 11.8 |
+| The same | `all-killed:503`, as in the second row; cut | 8 | 0 | 8.0 |
+| The same, profiled | The crossed command, with `--faults grow:303` | 8 | 169 | 19.6 |
+| The same, not profiled | The same; cut | 8 | 1 | 11.8 |
+| With all the changes | The crossed command, with `--faults grow:303,shrink:304,rolling:309`; cut in the restore | 8 | 0 | 8.1 |
+| The same | Five faults of `known`. A second start overwrote its record by mistake | 8 | not judged | |
+| 04ddceba | `--rate 60 --objects 300 --warm 35 --faults half-isolate:122,half-isolate:202,one-way:5,partial-and-kill:6` | 3 | 0 | 7.8 |
+| **8f232204** | **`--pin --cores 2 --rate 1200 --faults known`**, whole. Every promise was kept, in 702,623 requests | 8 | 0 | 4.3 |
+
+So the 15.8 s of 483021a1 did not come again in the first run, and its record is gone. That its waits had the causes which were found is an inference from their time, 16 s before the freeze.
+The first three changes alone did not shorten the longest wait. Busy objects were served, but writes then waited as long behind transactions and their retries. The profiler itself makes a starved node much slower, as the two pairs show.
+
+Torture's seed 77101 with `slow-disk,power-loss` passed once with all the changes, on three cores, with a longest wait of 7.9 s.

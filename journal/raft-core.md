@@ -60,3 +60,9 @@ With a log that synced every append at once, the core gained nothing: 606 µs be
 Seed 910010 of the schedules had failed with it, [through a fault of the check](bugs/schedule-demands-progress-past-a-lost-floor.md). The core has since [moved to the links' thread](replication-loop.md).
 
 A tree that was built before this change needs a clean build. Otherwise two deleted files under `META-INF/services` stay in the jar, and halt a node as it reads its log.
+
+## Two gaps that a reader found
+
+A replica kept its request for pre-votes when it followed a leader again. A grant that was slow to leave then made it stand, and deposed that leader. The election timer in front of the core hid this unless the leader fell silent once more. It now forgets the request, and the transcript `late-pre-vote` shows that.
+
+The word to stand that travels right behind the last entries had no model. `handover.pml` finds no fault in it. It does show that a word which arrives after its hand-over was called off can cost an election, as [was known](slow-leaders.md#the-cost).
