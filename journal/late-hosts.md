@@ -46,3 +46,15 @@ Once busy objects were served, what remained were transactions. A call of a turn
 | After a turn's time-out, its method's calls go behind the object's others | Another call waits for one attempt, and not for all three, in `ObjectCallsTest` |
 
 They were not timed one by one on real nodes. [The runs](outside-runs.md#runs-around-the-changes-for-late-hosts) show what they gain together.
+
+## What is left
+
+A cluster that lacks the cores for its load while it is cold still breaks the 10 s. `cold-cluster-keeps-writes-waiting` failed its one run, which had three cores where it is meant for four: 12.0 s from the cold start, and 18.5 s in the flood.
+`busy-object-goes-to-a-cold-host` passed its one run, with waits of 5 s.
+
+The longest waits that remain in the check are sums. A cut costs 3.4 s until its detour, and a transaction that has lost a callee keeps its locks for up to 5 s more.
+
+Two causes of waits in a rolling restart were seen, and neither is mended:
+
+- A node takes all its leads back about four seconds after it has been let in, just as its clients return. In two runs on full cores it then handed several over again as too slow. The leader knows that node's errands, and could wait until they are quick.
+- `/readyz` waits only for shards with 100 calls a second each. In the crossed run, whose shards have fewer, a cold node counted as ready with none of its objects, and got two regions' at once. Its writes then took 3 to 5 s.
