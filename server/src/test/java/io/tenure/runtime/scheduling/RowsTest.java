@@ -9,7 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -24,7 +24,7 @@ class RowsTest {
   private static final long MILLI = 1_000_000;
 
   private final OrderedLoop loop = new OrderedLoop();
-  private final Map<TurnExecution, Runnable> endings = new IdentityHashMap<>();
+  private final Map<TurnExecution, Runnable> endings = new HashMap<>();
   private final Rows rows = new Rows(loop, loop.tasks::addFirst, new Runner());
   private final List<Long> passMillis = new ArrayList<>();
 
