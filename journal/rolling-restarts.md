@@ -31,3 +31,6 @@ A node with four cores or more also begins its rehearsal at once. It used to wai
 | With both changes | 2.4 | 1.1 | 103 |
 
 The second run also had the flat calls and turns, so not all of the gain is this change's. **The 2 s are missed** on these cores. The longest waits now come while a node hands over, and in the four seconds after its clients return to a cold edge.
+
+One later run had [the changes for late hosts](late-hosts.md) and the shared pool of threads, at the same scale, on six cores of its own. Its longest wait was 2.05 s, its warm writes' p99 was 0.59 s above the floor, and all were restarted after 97 s. No request failed. **So the 2 s are still missed,** and the full `peak` has not been tried.
+The longest wait of each restart, 1.6, 2.05 and 1.5 s, came in the four seconds after the hand-over, when the survivors took on the node's clients and objects at once. The return to a cold edge cost 1.0 to 1.4 s.
