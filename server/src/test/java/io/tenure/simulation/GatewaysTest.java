@@ -39,7 +39,7 @@ class GatewaysTest {
 
   private record Sent(Address from, Address to, Message message) {}
 
-  private enum Fault {
+  enum Fault {
     KILLED,
     KILLED_SILENTLY,
     FROZEN,
