@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class GradualDeleter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(GradualDeleter.class);
-  private static final long STEP_BYTES = 1 << 20;
-  private static final long REST_NANOS = Duration.ofMillis(4).toNanos();
+  private static final long STEP_BYTES = 2 << 20;
+  private static final long REST_NANOS = Duration.ofMillis(8).toNanos();
 
   private final Map<Path, FileChannel> held = new HashMap<>();
 
@@ -44,8 +44,10 @@ public final class GradualDeleter implements AutoCloseable {
     held.forEach(
         (file, channel) -> {
           try {
-            while (Files.notExists(file) && channel.size() > 0) {
-              channel.truncate(Math.max(0, channel.size() - STEP_BYTES));
+            for (long bytes = Files.notExists(file) ? channel.size() : 0; bytes > 0; ) {
+              // A cut within a block would have that block read and written.
+              bytes = (bytes - 1) & -STEP_BYTES;
+              channel.truncate(bytes);
               LockSupport.parkNanos(REST_NANOS);
             }
           } catch (IOException e) {

@@ -27,7 +27,7 @@ final class ProposalBatcher {
   }
 
   // All tenancies send on this node's beat. Their batches arrive together, give or take this.
-  private static final long OTHER_LOOPS_NANOS = 300_000;
+  private static final long OTHER_LOOPS_NANOS = 800_000;
   private static final long OTHER_HOSTS_NANOS = 1_200_000;
 
   private static final int ENTRY_BYTES = 1 << 20;
@@ -118,7 +118,8 @@ final class ProposalBatcher {
       hasSeveralHosts |= host != null && !host.equals(logged.host());
       host = logged.host();
     }
-    return !isOneMissing ? 0 : hasSeveralHosts ? OTHER_HOSTS_NANOS : OTHER_LOOPS_NANOS;
+    long loopsNanos = Math.min(OTHER_LOOPS_NANOS, beat().periodNanos() / 2);
+    return !isOneMissing ? 0 : hasSeveralHosts ? OTHER_HOSTS_NANOS : loopsNanos;
   }
 
   /** Whatever was proposed before this entry has been applied by now, or never will be. */
