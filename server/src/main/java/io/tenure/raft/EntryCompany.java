@@ -10,7 +10,7 @@ import java.util.List;
  * share its packets, syncs and wake-ups, which are nearly all that a small entry costs.
  *
  * <p>They wait only while those others come in a steady stream. Only speed depends on this, never
- * safety. Only the raft loop calls it. See journal/replication-loop.md.
+ * safety. Only the raft loop calls it. See journal/store-costs.md.
  */
 final class EntryCompany {
   /** A little more than the slowest beat of a shard. */
