@@ -65,6 +65,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Finding where a follower's log diverges](divergent-logs.md)
 - [Earlier runs](earlier-runs.md)
 - [The edge's speed](edge-speed.md)
+- [Effects that keep their progress](effect-steps.md)
 - [Effects on the outside world](effects.md)
 - [The engine: JRaft on our transport](engine.md)
 - [Cheaper entries where the replicas are near](entries-without-distance.md)
@@ -81,6 +82,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Freeing the disk after a deletion](freeing-the-disk.md)
 - [Full links between regions](full-links.md)
 - [Full survivors](full-survivors.md)
+- [Gateways](gateways.md)
 - [Telling a getter's result from a member](getters-in-json.md)
 - [Growing from three nodes to a thousand](growing.md)
 - [Sharing a loss by the survivors' room](heirs-by-room.md)
@@ -107,6 +109,8 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Measuring](measuring.md)
 - [Memory and quarantine](memory-and-quarantine.md)
 - [Holding back what has ended a host](holding-back.md)
+- [Who waits on a late host](late-hosts.md)
+- [Merging a table's files](merging-tables.md)
 - [Moving objects between shards](moving-objects.md)
 - [Moving shares between shards](moving-shares.md)
 - [Named independent calls](named-calls.md)
@@ -133,8 +137,10 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Where replicas and objects go](placement.md)
 - [A change of presence that fails is saved work](presence-as-saved-work.md)
 - [The owner rings near alarms itself](punctual-alarms.md)
+- [SQL for query builders](query-builders.md)
 - [A Raft core of our own](raft-core.md)
 - [A random id is a keyed hash of its turn's key](random-ids.md)
+- [Reading the tables less](reading-tables-less.md)
 - [Recorded shapes](recorded-shapes.md)
 - [Refilling a replica](refilling.md)
 - [Renamed classes](renamed-classes.md)
@@ -159,6 +165,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Security at the edge](security-at-the-edge.md)
 - [Security between nodes](security-between-nodes.md)
 - [Shares as the unit of leases and of placement](shares-as-the-unit.md)
+- [Any awake thread runs any ready loop](sharing-threads.md)
 - [Sites are not regions](sites.md)
 - [A slow host costs no more than a dead one](slow-hosts.md)
 - [A slow leader hands over](slow-leaders.md)
@@ -170,6 +177,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Stalls](stalls.md)
 - [Standing heirs](standing-heirs.md)
 - [An upgrade that stops the cluster](stopping-to-upgrade.md)
+- [What the stores cost, and where a commit waits](store-costs.md)
 - [Values that come back as they were written](stored-values.md)
 - [Sweeping SQL pages](sweeping-sql-pages.md)
 - [Metrics by method, traces and logs](telemetry.md)
@@ -188,9 +196,11 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Waiting for admission](waiting-for-admission.md)
 - [The waits while a cluster grows](waits-while-growing.md)
 - [Warming a node up](warming-up.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Where a write's wait goes, on real machines](where-the-wait-goes.md)
 - [Whose time is a failover at peak?](whose-time.md)
 - [Withdrawing a migration](withdrawing-a-migration.md)
 - [Four wrong answers](wrong-answers.md)
 - [A deleted Yjs room stays deleted](yjs-deletion.md)
+- [Yjs rooms of one's own](yjs-rooms.md)
 - [Yjs](yjs.md)
