@@ -29,6 +29,9 @@ public final class SharedReads {
 
   private final long[] begunNanos = new long[SLOTS];
 
+  /** So that a read of another kind need not be fetched from memory to tell that. */
+  private final int[] hashes = new int[SLOTS];
+
   SharedReads(Loop loop, Counter saved) {
     this.loop = loop;
     this.saved = saved;
@@ -36,10 +39,11 @@ public final class SharedReads {
 
   /** Returns the read behind which this one gathers, or null if it has been sent. */
   public PendingCall add(PendingCall read) {
-    int slot = slotOf(read.invocation);
-    PendingCall out = latest[slot];
+    int hash = hashOf(read.invocation);
+    int slot = hash & (SLOTS - 1);
+    PendingCall out = hashes[slot] == hash ? latest[slot] : null;
     if (out == null || !out.invocation.equals(read.invocation)) {
-      begin(slot, read, List.of());
+      begin(hash, read, List.of());
       return null;
     }
     if (out.latecomers == null) {
@@ -59,7 +63,7 @@ public final class SharedReads {
       readers.removeIf(PendingCall::isFinished);
       if (!readers.isEmpty()) {
         saved.increment(readers.size() - 1);
-        begin(out.readSlot, readers.getFirst(), readers.subList(1, readers.size()));
+        begin(hashOf(out.invocation), readers.getFirst(), readers.subList(1, readers.size()));
       }
     }
   }
@@ -74,15 +78,16 @@ public final class SharedReads {
     }
   }
 
-  private void begin(int slot, PendingCall read, List<PendingCall> others) {
+  private void begin(int hash, PendingCall read, List<PendingCall> others) {
+    int slot = hash & (SLOTS - 1);
+    hashes[slot] = hash;
     read.readSlot = (short) slot;
     latest[slot] = read;
     begunNanos[slot] = loop.passNanos();
     read.sendFor(others);
   }
 
-  private static int slotOf(Invocation read) {
-    return (int) Hashes.mix(31L * read.body().hashCode() + read.caller().getSubject().hashCode())
-        & (SLOTS - 1);
+  private static int hashOf(Invocation read) {
+    return (int) Hashes.mix(31L * read.body().hashCode() + read.caller().getSubject().hashCode());
   }
 }

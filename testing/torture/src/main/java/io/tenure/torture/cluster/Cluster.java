@@ -60,7 +60,7 @@ public final class Cluster implements AutoCloseable {
     quillroom = language.prepare(logs);
     shim = Shim.compile(homes);
     for (String region : REGIONS) {
-      List<List<Role>> processes = layout.processes();
+      List<List<Role>> processes = layout.processesIn(region);
       for (int i = 0; i < processes.size(); i++) {
         List<Role> roles = processes.get(i);
         int ordinal = Collections.frequency(processes.subList(0, i + 1), roles);
@@ -69,7 +69,7 @@ public final class Cluster implements AutoCloseable {
         create(id, region, roles);
       }
     }
-    if (layout == Layout.SITES) {
+    if (layout.hasSites()) {
       for (String site : List.of("sa", "sb", "sc")) {
         create(site + "-edge", site, List.of(Role.EDGE));
       }

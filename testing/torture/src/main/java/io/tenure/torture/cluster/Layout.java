@@ -18,15 +18,26 @@ public enum Layout {
   /** The same with a second store, so that a lost one can be replaced. */
   SPARE,
   /** As {@link #COMBINED}, with a site beside each region. Only {@code --layout} chooses it. */
-  SITES;
+  SITES,
+
+  /** As {@link #SITES}, but region a has two edges of their own, which can fail by themselves. */
+  GATEWAYS;
 
   public boolean hasRolesApart() {
     return this == SEPARATED || this == SPARE;
   }
 
-  List<List<Role>> processes() {
+  boolean hasSites() {
+    return this == SITES || this == GATEWAYS;
+  }
+
+  List<List<Role>> processesIn(String region) {
     return switch (this) {
       case COMBINED, SITES -> List.of(List.of(Role.values()));
+      case GATEWAYS ->
+          region.equals("a")
+              ? List.of(List.of(HOST, STORE, COORDINATOR), List.of(EDGE), List.of(EDGE))
+              : COMBINED.processesIn(region);
       case SEPARATED -> Stream.of(EDGE, HOST, HOST, STORE, COORDINATOR).map(List::of).toList();
       case SPARE -> Stream.of(EDGE, HOST, HOST, STORE, STORE, COORDINATOR).map(List::of).toList();
     };

@@ -44,6 +44,11 @@ public enum Fault {
   MOVE_AND_FORGET,
   MOVE_SHARES,
   DEPLOY,
+  KILL_GATEWAY,
+  FREEZE_GATEWAY,
+  GATEWAY_WITHOUT_HOSTS,
+  GATEWAY_WITHOUT_SITES,
+  KILL_SITES,
   /** An operator vouches for an old disk. No promise survives that, and the checks must say so. */
   FALSE_VOUCH;
 
@@ -51,6 +56,8 @@ public enum Fault {
     return switch (this) {
       case HOST_WITHOUT_STORES, HOST_WITHOUT_EDGES, NO_DETOUR_TO_STORES, NO_DETOUR_TO_EDGES ->
           layout.hasRolesApart();
+      case KILL_GATEWAY, FREEZE_GATEWAY, GATEWAY_WITHOUT_HOSTS, GATEWAY_WITHOUT_SITES, KILL_SITES ->
+          layout == Layout.GATEWAYS;
       case LOSE_STORE -> layout == Layout.SPARE;
       default -> true;
     };

@@ -138,6 +138,8 @@ public final class Nemesis {
       case NO_DETOUR_TO_STORES -> network.noDetourToStores();
       case NO_DETOUR_TO_EDGES -> network.noDetourToEdges();
       case RESET_CONNECTIONS -> network.resetConnections();
+      case KILL_GATEWAY, FREEZE_GATEWAY, GATEWAY_WITHOUT_HOSTS, GATEWAY_WITHOUT_SITES, KILL_SITES ->
+          new SiteFaults(stage, cluster, processes, network).begin(fault);
       case SLOW_DISK -> disks.delaySyncs(stage.anyWithReplicas(), Duration.ofMillis(250));
       case STALLED_DISK -> disks.delaySyncs(stage.anyWithReplicas(), Duration.ofMinutes(10));
       case FULL_DISK -> disks.failWrites(stage.anyWithReplicas(), Shim.ENOSPC);

@@ -67,7 +67,7 @@ record NetworkFaults(Stage stage, Cluster cluster) {
   }
 
   /** Other nodes reach both sides, so the clients of every edge are owed service. */
-  private Trouble cutWithDetour(List<Node> these, List<Node> those) {
+  Trouble cutWithDetour(List<Node> these, List<Node> those) {
     switch (stage.random().nextInt(4)) {
       case 0 -> {
         stage.recorder().note("cut " + these + " from " + those + " with resets");
