@@ -43,7 +43,7 @@ final class EdgeRole {
       Address address = Address.edgeLane(wiring.self.getId(), i);
       Lane lane = wiring.start(address, loop, context -> new Lane(context, hints, budgets));
       lanes.put(loop.events(), lane);
-      loop.allowPauses(lane::patienceNanos, /* servesClients= */ true);
+      loop.allowPauses(lane::patienceNanos, sockets.httpThreads, /* servesClients= */ true);
     }
     // On the links' loop, what it passes on changes no thread, and waits for no client's socket.
     wiring.start(Address.gateway(wiring.self.getId()), wiring.transport.loop(), Gateway::new);

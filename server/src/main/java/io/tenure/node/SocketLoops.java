@@ -6,6 +6,7 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.tenure.loop.CpuLoad;
 import io.tenure.loop.LoopPool;
+import io.tenure.net.NettyLoop;
 import io.tenure.net.Sockets;
 import io.tenure.runtime.scheduling.HostLoops;
 import io.tenure.wire.Role;
@@ -13,10 +14,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The threads that serve calls and sockets. An edge's lanes and a host's loops share one pool, and
- * so one thread unless they are busy. The links are in it too, so that a call wakes no second
- * thread, unless the node has replicas. Their Raft runs on the links' loop, which then has a thread
- * of its own, since users' code must never cost a lead.
+ * The loops that a call passes: an edge's lanes, a host's loops, the links with Raft, and the
+ * groups' machines. They share one pool of threads. Users' code can keep only the thread that it
+ * runs on, so it never costs a lead.
  */
 final class SocketLoops {
   private static final Logger log = LoggerFactory.getLogger(SocketLoops.class);
@@ -34,18 +34,21 @@ final class SocketLoops {
     }
     CpuLoad.watch();
     httpThreads = options.has(Role.EDGE) ? options.edge.threads(options.cores) : 1;
-    int hostThreads = options.has(Role.HOST) ? options.host.threads(options.cores) : 0;
     // Netty keeps buffers for a thread only if it knows that they will be freed at its end.
     serving =
         HostLoops.newPool(
-            "serve", httpThreads + hostThreads + 1, FastThreadLocalThread::runWithFastThreadLocal);
-    // Without an edge the port is for health and metrics, and must not set the pace of anything.
-    http =
-        options.has(Role.EDGE)
-            ? Sockets.newLoops(httpThreads, () -> serving)
-            : Sockets.newLoops("http", 1);
-    boolean hasReplicas = options.has(Role.STORE) || options.has(Role.COORDINATOR);
-    links =
-        (hasReplicas ? Sockets.newLoops("links", 1) : Sockets.newLoops(1, () -> serving)).next();
+            "serve",
+            Runtime.getRuntime().availableProcessors(),
+            FastThreadLocalThread::runWithFastThreadLocal);
+    // Without an edge the port is for health and metrics, which must answer whatever the load.
+    http = newLoops("http", httpThreads, options.has(Role.EDGE));
+    links = newLoops("links", 1, /* isShared= */ true).next();
+    NettyLoop.of(links).goFirst();
+  }
+
+  private EventLoopGroup newLoops(String name, int count, boolean isShared) {
+    return isShared && Epoll.isAvailable()
+        ? Sockets.newLoops(count, () -> serving)
+        : Sockets.newLoops(name, count);
   }
 }
