@@ -7,7 +7,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.tenure.loop.Beat;
 import io.tenure.loop.Cadence;
+import io.tenure.wire.Carried;
 import io.tenure.wire.Relayed;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -39,16 +41,24 @@ final class Link {
   private final Queue<Queued> aboutHomes = new MpscUnboundedArrayQueue<>(16);
   private final Queue<Queued> ordinary = new MpscUnboundedArrayQueue<>(128);
 
+  /** To or from a gateway. These go on {@linkplain CarriedBeats their beat}, or with any other. */
+  private final Queue<Queued> carried = new MpscUnboundedArrayQueue<>(16);
+
   /** Probes and the segments of tunnels. Only the loop's thread adds to it. */
   private final Queue<Queued> relayed = new ArrayDeque<>(0);
 
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicLong largestBytes = new AtomicLong();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
+
+  /** A timer of its own, so that no other frame waits for that slow beat. */
+  private final AtomicBoolean carryingScheduled = new AtomicBoolean();
+
   private final AtomicBoolean overflowed = new AtomicBoolean();
 
   private long relayedBytes;
   private long restUntilNanos = System.nanoTime();
+  private long carriedNanos = restUntilNanos - Duration.ofSeconds(1).toNanos();
 
   Link(Transport transport, String peer, TrafficClass trafficClass, EventLoop loop) {
     this.trafficClass = trafficClass;
@@ -81,6 +91,9 @@ final class Link {
   }
 
   private Queue<Queued> queueFor(Message message) {
+    if (message instanceof Carried) {
+      return carried;
+    }
     return !Traffic.isUrgent(message)
         ? ordinary
         : Traffic.isAboutAHome(message) ? aboutHomes : urgent;
@@ -106,14 +119,26 @@ final class Link {
       largestBytes.accumulateAndGet(frame.size(), Math::max);
       loop.execute(transport::trimLinks);
     }
-    if (!drainScheduled.get() && drainScheduled.compareAndSet(false, true)) {
-      loop.execute(this::scheduledDrain);
-    }
+    drainIn(0, frame.message() instanceof Carried ? carryingScheduled : drainScheduled);
   }
 
-  private void scheduledDrain() {
-    drainScheduled.set(false);
-    drain();
+  /** Does nothing if that is scheduled already, or if the wait is endless. */
+  private void drainIn(long waitNanos, AtomicBoolean isScheduled) {
+    if (waitNanos == Long.MAX_VALUE
+        || isScheduled.get()
+        || !isScheduled.compareAndSet(false, true)) {
+      return;
+    }
+    Runnable task =
+        () -> {
+          isScheduled.set(false);
+          drain();
+        };
+    if (waitNanos == 0) {
+      loop.execute(task);
+    } else {
+      loop.schedule(task, waitNanos, NANOSECONDS);
+    }
   }
 
   void drain() {
@@ -135,10 +160,10 @@ final class Link {
       long waitNanos =
           Math.min(
               Math.min(waitNanos(urgent, dueNanos), waitNanos(relayed, dueNanos)), ordinaryNanos);
-      if (waitNanos > 0) {
-        if (drainScheduled.compareAndSet(false, true)) {
-          loop.schedule(this::scheduledDrain, waitNanos, NANOSECONDS);
-        }
+      long carriedWaitNanos = carriedWaitNanos(nowNanos, dueNanos);
+      if (waitNanos > 0 && carriedWaitNanos > 0) {
+        drainIn(waitNanos, drainScheduled);
+        drainIn(carriedWaitNanos, carryingScheduled);
         return;
       }
       int expectedBytes = (int) Math.min(queuedBytes.get(), ScratchAllocator.SCRATCH_BYTES);
@@ -148,6 +173,10 @@ final class Link {
           takeDueFrames(urgent, dueNanos, out)
               + takeDueFrames(aboutHomes, dueNanos, out)
               + takeDueFrames(ordinary, dueNanos, out);
+      if (waitNanos(carried, dueNanos) <= 0) {
+        frames += takeDueFrames(carried, dueNanos, out);
+        carriedNanos = out.readableBytes() < WRITE_BYTES ? nowNanos : carriedNanos;
+      }
       int ownBytes = out.readableBytes();
       frames += takeDueFrames(relayed, dueNanos, out);
       relayedBytes -= out.readableBytes() - ownBytes;
@@ -156,6 +185,16 @@ final class Link {
       restUntilNanos = out.readableBytes() < WRITE_BYTES ? beatFrom(nowNanos) : nowNanos;
       connection.write(out);
     }
+  }
+
+  /** The first in a beat does not wait. */
+  private long carriedWaitNanos(long nowNanos, long dueNanos) {
+    Queued first = carried.peek();
+    if (first == null) {
+      return Long.MAX_VALUE;
+    }
+    Beat beat = CarriedBeats.of((Carried) first.frame().message());
+    return Math.max(first.sentNanos() - dueNanos, beat.firstAfter(carriedNanos) - nowNanos);
   }
 
   /**
@@ -176,7 +215,7 @@ final class Link {
   }
 
   boolean hasOwnMessages() {
-    return !urgent.isEmpty() || !aboutHomes.isEmpty() || !ordinary.isEmpty();
+    return !urgent.isEmpty() || !aboutHomes.isEmpty() || !ordinary.isEmpty() || !carried.isEmpty();
   }
 
   private static long waitNanos(Queue<Queued> queue, long dueNanos) {
@@ -203,7 +242,7 @@ final class Link {
   }
 
   void lose() {
-    for (Queue<Queued> queue : List.of(urgent, aboutHomes, ordinary)) {
+    for (Queue<Queued> queue : List.of(urgent, aboutHomes, ordinary, carried)) {
       for (Queued dropped = queue.poll(); dropped != null; dropped = queue.poll()) {
         queuedBytes.addAndGet(-dropped.frame().size());
       }

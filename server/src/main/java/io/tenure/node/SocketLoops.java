@@ -40,10 +40,7 @@ final class SocketLoops {
     CpuLoad.watch();
     httpThreads = options.has(Role.EDGE) ? options.edge.threads(options.cores) : 1;
     serving =
-        HostLoops.newPool(
-            "serve",
-            Runtime.getRuntime().availableProcessors(),
-            SocketLoops::serve);
+        HostLoops.newPool("serve", Runtime.getRuntime().availableProcessors(), SocketLoops::serve);
     // Without an edge the port is for health and metrics, which must answer whatever the load.
     http = newLoops("http", httpThreads, options.has(Role.EDGE));
     links = newLoops("links", 1, /* isShared= */ true).next();

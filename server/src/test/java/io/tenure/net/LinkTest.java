@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -14,6 +15,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.unix.RawUnixChannelOption;
 import io.tenure.wire.Address;
+import io.tenure.wire.Carried;
 import io.tenure.wire.Echo;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Outbox;
@@ -71,6 +73,38 @@ class LinkTest {
       assertThat(arrival.sentNanos()).isEqualTo(sent);
       assertThat(arrival.arrivedNanos() - sent).isGreaterThanOrEqualTo(DELAY_NANOS);
     }
+  }
+
+  @Test
+  void framesForAGatewayComeSingly_theyKeepTheirOrderAndShareOneWriteABeat() throws Exception {
+    NodeInfo far = node("far");
+    var receiver = new Transport(far, loops.next(), _ -> 0);
+    BlockingQueue<Object> arrivals = new LinkedBlockingQueue<>();
+    receiver.register(Address.gateway("far"), (_, message) -> arrivals.add(message));
+    receiver.listen(Sockets.parse(far.getAddress()));
+    var sender = new Transport(node("near"), loops.next(), _ -> 0);
+    sender.locate(far);
+    Outbox outbox = sender.outbox(Address.edgeLane("near", 0));
+    outbox.send(Address.gateway("far"), carried(-1));
+    arrivals.take();
+    long writes = sender.tally.writes.get();
+    long startNanos = System.nanoTime();
+
+    for (int i = 0; i < MESSAGES; i++) {
+      outbox.send(Address.gateway("far"), carried(i));
+      LockSupport.parkNanos(200_000);
+    }
+
+    for (int i = 0; i < MESSAGES; i++) {
+      assertThat(arrivals.take()).isEqualTo(carried(i));
+    }
+    long beats = (System.nanoTime() - startNanos) / MILLISECONDS.toNanos(4);
+    assertThat(sender.tally.writes.get() - writes).isLessThan(beats + 10);
+  }
+
+  private static Carried carried(int number) {
+    ByteString items = ByteString.copyFromUtf8(Integer.toString(number));
+    return Carried.newBuilder().setLeg(Carried.Leg.FROM_SITE).setItems(items).build();
   }
 
   @Test

@@ -39,7 +39,7 @@ class GatewaysTest {
 
   private record Sent(Address from, Address to, Message message) {}
 
-  private enum Fault {
+  enum Fault {
     KILLED,
     KILLED_SILENTLY,
     FROZEN,
@@ -71,7 +71,7 @@ class GatewaysTest {
   }
 
   @Test
-  void aSiteWritesToManyHosts_itSendsOneMessageABeatToOneGateway() {
+  void aSiteWritesToManyHosts_allOfItPassesOneGateway() {
     IntStream.range(0, 40).forEach(i -> write(site, "tape/" + i, i % 10 == 0 ? "c" : "a"));
     sent.clear();
     List<Result> results = new ArrayList<>();
@@ -87,9 +87,9 @@ class GatewaysTest {
     assertThat(results.stream().map(Result::owner).distinct()).hasSizeGreaterThan(2);
     assertThat(sentIf(it -> it.message() instanceof Call)).isEmpty();
     assertThat(sentIf(it -> isFrom(site, it) && it.message() instanceof Carried))
-        .hasSizeLessThan(500)
+        .isNotEmpty()
         .allMatch(it -> it.to().node().equals(gateway.id()));
-    assertThat(sentIf(it -> it.to().node().equals(site.id()))).hasSizeLessThan(600);
+    assertThat(sentIf(it -> it.to().node().equals(site.id()))).noneMatch(it -> it.from().isHost());
   }
 
   @Test

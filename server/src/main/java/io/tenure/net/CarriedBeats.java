@@ -1,0 +1,24 @@
+package io.tenure.net;
+
+import io.tenure.loop.Beat;
+import io.tenure.wire.Carried;
+
+/**
+ * How often a link sends what it carries between sites and hosts. A site has only a call or two in
+ * a millisecond, so these need a slower beat than other messages to share a packet. It is the
+ * link's, since all the loops of a node share that. journal/gateways.md has the other beats tried.
+ */
+final class CarriedBeats {
+  /** About 4 ms. */
+  private static final Beat WITH_SITES = Beat.atMost(1 << 22);
+
+  /** About 2 ms. Here the calls of many sites have met. */
+  private static final Beat WITH_HOSTS = Beat.atMost(1 << 21);
+
+  private CarriedBeats() {}
+
+  static Beat of(Carried carried) {
+    Carried.Leg leg = carried.getLeg();
+    return leg == Carried.Leg.FROM_SITE || leg == Carried.Leg.TO_SITE ? WITH_SITES : WITH_HOSTS;
+  }
+}
