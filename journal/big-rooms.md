@@ -129,3 +129,16 @@ every edge asked. The room keeps its lease and subscriptions, and drops its inst
 Drawing an id for each socket shifted the simulation's random numbers, and one seed then broke P5 with no presence in it. An edge read the
 wall clock once, at its start. If that was a day behind, the keys that the edge made stayed a day old after the clock was corrected, until a
 shard refused one; and a call that had already been resent could not take a new key. Keys now follow whichever clock is later.
+
+## Gathering
+
+At 300 sites a room of 50,000 has 167 sockets at each. With 20 posts a second that is 3,300 socket writes, beside the 2,700 of a site's ordinary load, on machines whose first limit is packets.
+
+| Rule | Price |
+|---|---|
+| A fixed pause for each big room | an idle machine delays events for nothing |
+| A fixed budget of writes, less those of small rooms | no one figure suits both a lone core and a large machine |
+| Go by how late the lane is, as `RoomPace` does | the cost is outside the process, so the lane is not late |
+| **A budget that follows how busy the cores are** (`CrowdWrites`) | a room of a few hundred also waits up to 160 ms on a busy machine |
+
+In `BigRoomTest` 100 posts at 20 a second reach a socket in about 31 writes, and a lone event does not wait. The figures of the budget are choices. It has not been measured with real sockets.

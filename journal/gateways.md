@@ -16,3 +16,42 @@ A site has 1,333 requests a second and talks to every host, so hardly two of its
 Only the last was built. By `peak`'s shares, about 3% of a site's calls are to far objects for which it has no hint, and 0.5% are to new names.
 
 A host could also have kept a table of each site's present gateway. But a frozen gateway that wakes would then draw a site's events back to itself, unless ways were numbered. With the gateway in the address there is no table.
+
+## Against direct links
+
+`bench peak` at 32,000 requests a second through `dev --rtt 30,80,150 --sites 24 --hosts 4 --edges 1 --stores 1`, so each site had 1,333 and each gateway eight sites. The servers had 28 cores of a quiet machine. There were 160,000 objects, 35 s of warming up and 20 s of measuring.
+Packets are TCP's own counts of segments, acknowledgements included, for each request, with its share of 32,000 deliveries a second. Those to and between stores were 0.65 in all runs, and are left out. The first two columns are three runs each in turn. None failed a request.
+
+| | Direct links | A beat in each loop (b3d4af36c) |
+|---|---|---|
+| Packets at the sites | 2.66; 2.66; 2.64 | 1.63; 1.63; 1.58 |
+| Between gateways and hosts | | 1.28; 1.29; 1.34 |
+| Warm write above the floor, p50, ms | 8.1; 7.9; 7.4 | 9.9; 9.1; 9.9 |
+| The same, p99 | 44; 43; 43 | 25; 18; 29 |
+| Delivery, p99 | 25; 21; 15 | 26; 19; 32 |
+| Cold write, p99 | 460; 487; 458 | 231; 206; 216 |
+| CPU for a request, µs | 458; 451; 421 | 490; 465; 487 |
+| Of that, at gateways | | 68; 66; 68 |
+| At hosts | 158; 152; 145 | 122; 116; 124 |
+
+The p99 of writes is what passing a wrong guess on gains: about 40 ms, a far site's round trip. A warm read's p99 was 71 to 74 ms either way, and we did not look into it.
+
+**A wrong guess: that each loop could keep the beat for itself,** at 2 ms with sites, 1 ms to hosts and none from them. A run with one lane at each site had 0.73 packets there. But these sites had five lanes each, with a call every 4 ms, so most calls went alone, and there were more packets in all than with direct links.
+The beat now belongs to the link, and is twice as slow.
+
+## Faults
+
+| Run | Result |
+|---|---|
+| 500 simulated seeds with two sites, four gateways and the usual faults, two in five of them at gateways | every promise held, through 4,824 lost gateways and 24,057 calls that were passed on |
+| `torture --seed 2 --layout gateways` | every promise held. The longest waits were 2.3 s for a killed gateway, 2.0 for a frozen one, 4.0 for one cut from the sites, 5.5 for one cut from the hosts, 2.6 while all sites restarted, and 4.1 in three isolations of regions. The cuts count the gateway's own clients too |
+| [The check from outside](outside-runs.md#a-run-with-gateways) | no loss or wrong answer, and no wait over 6.4 s in the faults of gateways. **The 10 s broke** while JVMs started |
+
+The simulation and torture ran before the beat moved to the link.
+
+**The 9.6 s of a region that was cut off did not come back.** The same command gave 4.2 s. Much else has changed since, so its cause stays unknown.
+
+## What routing costs an edge in a region
+
+Such an edge never meets a gateway's code, apart from one comparison for each parcel of replies. In a profile of `peak` at its full rate, routing, rooms and mailboxes had 6.7% of the samples, or about 5.7 µs, and lookups of homes 2.6%.
+No method had over 0.4%. The largest were the fetch of a hint, the mailbox's hand-over and the touching of calls, which all wait for memory. So the budget of 3.5 µs stays missed. `SharedReads` now compares a hash before it fetches another read, which had 0.14%, and was not timed.

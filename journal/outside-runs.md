@@ -489,6 +489,22 @@ Of 161,000 requests none was lost, doubled or answered wrongly. **Promise 8 brok
 Of 43,743 requests none was lost, doubled or answered wrongly. **Promise 8 broke:** 146 waits were over 10 s, up to 16.0 s. Of those, 23 came before any fault, and the rest while the three sites restarted, through regions' edges too. The recorder was itself up to 1.7 s late then.
 The other three faults had no owed wait over 3.9 s. We suppose that starting JVMs took the cores, but have not shown it, and did not repeat the run. So it is still open whether sites that restart together disturb other writes.
 
+## A run with gateways
+
+`--layout gateways --rate 100 --objects 300 --warm 15 --faults sites-restart,gateway-killed,gateway-frozen,gateway-loses-hosts,gateways-frozen`, once. Its eight nodes and the check had three cores of a crowded machine.
+
+Of 96,664 requests none was lost, doubled or answered wrongly, and all sockets stayed open. The four faults of gateways had no owed wait over 6.4 s. **Promise 8 broke** as in the first run with sites: 167 waits of up to 12.1 s at the start, and 118 of up to 11.9 s while the sites restarted.
+
+| Median wait, s | At regions' edges | At sites |
+|---|--:|--:|
+| The first answers after the cold start | 8.4 | 7.8 |
+| While the three sites' JVMs started | 0.8 to 1.5 | |
+| The first 24 s in which those served | 1.6 to 1.8 | 8 to 11 |
+| A minute later | 0.4 to 0.5 | 0.6 to 0.7 |
+
+So the waits at the start have nothing to do with sites. They are those of [a cold cluster with too few cores](late-hosts.md). The later ones were mostly at the restarted sites, which took 32 to 48 s to start on the cores that all shared, and then met their clients' backlog cold. The recorder was itself up to 2.4 s late.
+That points at the cores too, but no run has yet given the sites cores of their own, which would show it.
+
 ## A run on the new data path
 
 `--pin --cores 2 --rate 1200 --faults known` at b66c8fa0, on twelve cores of its own, while builds and tests ran on the machine's others. Of 788,000 requests none was lost, doubled or answered wrongly. **Promises 8 and 31 broke,** and the run was not repeated.
