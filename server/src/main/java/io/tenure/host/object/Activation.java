@@ -98,11 +98,16 @@ public final class Activation extends TimedResident
   int touch(int depth) {
     int own =
         switch (depth) {
-          case 0 -> chargedBytes + (int) attached.usedSinceCallNanos;
+          case 0 -> object.hashCode() + (int) attached.usedSinceCallNanos;
           case 1 -> object.length() + attached.touchSubscriptions();
           default -> 0;
         };
     return own + (live == null ? 0 : live.touch(depth));
+  }
+
+  /** It lies in several lines of the processor's cache. */
+  int touchItself() {
+    return chargedBytes + (int) lastUsedNanos() + (closed ? 1 : 0);
   }
 
   /** Returns null unless this socket's call is the next of its subscription, which then ends. */
@@ -245,9 +250,7 @@ public final class Activation extends TimedResident
 
   /** Its type if it has one, and the host's present code has the same. Otherwise null. */
   public HostedType presentType() {
-    // Jars that are replaced within one version have every activation retire.
-    boolean isKnownPresent = !retiring && tenancy.shared.fence().present().equals(version);
-    return isKnownPresent || !hasOutdatedType() ? type : null;
+    return hasOutdatedType() ? null : type;
   }
 
   /**

@@ -10,6 +10,7 @@ import io.tenure.host.turn.OutboxAllowance;
 import io.tenure.host.usage.CallTrace;
 import io.tenure.host.usage.MethodMeters;
 import io.tenure.payload.WebCalls;
+import io.tenure.payload.YjsCalls;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.CodeGate;
 import io.tenure.runtime.Forecast;
@@ -128,7 +129,7 @@ public final class Request extends CallingRequest {
     mistake = mistakeFound;
     isReadOnly =
         (own != null && own.isReadOnly)
-            || (!isForOwnMethod() && call.getMethod().equals(WebCalls.READ))
+            || (!isForOwnMethod() && isBuiltInRead(call.getMethod()))
             || isJoin()
             || work instanceof Work.QueryDatabase;
     isOrdinary =
@@ -190,7 +191,10 @@ public final class Request extends CallingRequest {
 
   /** For {@link Response#touch}. */
   int touch() {
-    return (int) (arrivedNanos + call.getId()) + call.body().size();
+    return (int) (arrivedNanos + call.getId())
+        + call.recordBytes()
+        + (meters == null ? 0 : 1)
+        + (calls() == null ? 0 : 1);
   }
 
   /** If not null, no code runs, and this is the answer unless the key has one already. */
@@ -422,5 +426,9 @@ public final class Request extends CallingRequest {
   /** Runs code for this call on this thread, unless the object's turns are held back. */
   public Outcome runThrough(CodeGate gate, Supplier<Outcome> code) {
     return gate.run(CodeGate.Kind.TURN, call.getObject(), call.getMethod(), code);
+  }
+
+  private static boolean isBuiltInRead(String method) {
+    return method.equals(WebCalls.READ) || YjsCalls.READS.contains(method);
   }
 }
