@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.cluster.Crew;
 import io.tenure.cluster.Layout;
-import io.tenure.coordinator.membership.Census;
 import io.tenure.coordinator.Policy;
+import io.tenure.coordinator.membership.Census;
 import io.tenure.coordinator.membership.Workforce;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
@@ -138,7 +138,12 @@ class ReliefTest {
   }
 
   private void keepsUp(String host) {
-    reports.get(host).putTraffic(1, 16_000).getVitalsBuilder().setIsBehind(false).setRoomPercent(120);
+    reports
+        .get(host)
+        .putTraffic(1, 16_000)
+        .getVitalsBuilder()
+        .setIsBehind(false)
+        .setRoomPercent(120);
   }
 
   private void isBehind(String host, int callsPerSecond) {
