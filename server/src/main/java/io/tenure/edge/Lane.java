@@ -111,7 +111,8 @@ public final class Lane implements Receiver {
           }
         };
     calls.admission.addWaiting(
-        calls.admission.beginWait(client, invocation.object(), invocation.method(), () -> {}),
+        calls.admission.beginWait(
+            client, invocation.object(), invocation.method(), invocation.key(), () -> {}),
         WaitingCall.of(invocation.arguments().size(), proceed, result -> to.answer(tag, result)));
   }
 

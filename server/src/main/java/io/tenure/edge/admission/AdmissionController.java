@@ -12,6 +12,7 @@ import io.tenure.flow.Lag;
 import io.tenure.flow.Limiter;
 import io.tenure.flow.OverloadDetector;
 import io.tenure.wire.CallBody;
+import io.tenure.wire.Keys;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.time.Duration;
@@ -176,15 +177,28 @@ public final class AdmissionController {
    * For a call that {@link #admit} has just turned down. {@code whenDone} is run once the last of
    * the client's waiting calls has proceeded or been refused.
    */
-  public WaitingClient beginWait(Client client, String object, String method, Runnable whenDone) {
+  public WaitingClient beginWait(
+      Client client, String object, String method, String key, Runnable whenDone) {
     long nowNanos = context.nanoTime();
     boolean isForObject = full.equals(queues.get(object));
     boolean willPass = !isForObject && nowNanos - backlogEndsNanos < 0;
     long patienceNanos = willPass ? BACKLOG_PATIENCE_NANOS : PATIENCE_NANOS;
-    var waiting = new WaitingClient(client, object, method, nowNanos, patienceNanos, whenDone);
+    int badLuck = Math.max(client.refusalsInARow(), ageOf(key));
+    var waiting =
+        new WaitingClient(client, object, method, badLuck, nowNanos, patienceNanos, whenDone);
     full.add(waiting);
     (isForObject ? objectRefusals : sharedRefusals).add(waiting);
     return waiting;
+  }
+
+  /**
+   * A write that is sent again may come on any connection, but its key tells how long it has been
+   * trying. The class of that age is 0 for a first attempt, and rises to 3 after six seconds.
+   */
+  private int ageOf(String key) {
+    long millis = Keys.timeOf(key);
+    long ageMillis = millis == Keys.NO_TIME ? 0 : context.loop().wallMillis() - millis;
+    return ageMillis < 1000 ? 0 : ageMillis < 3000 ? 1 : ageMillis < 6000 ? 2 : 3;
   }
 
   /** The call is refused at once if there is not even room for it to wait. */

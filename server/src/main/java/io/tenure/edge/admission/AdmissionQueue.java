@@ -23,9 +23,9 @@ final class AdmissionQueue {
 
   /**
    * @param isAlone nobody else was waiting for its object when it came
-   * @param refusals how often in a row it has been refused, so that bad luck does not repeat itself
+   * @param badLuck those who have had the same wait apart, so that it does not repeat itself
    */
-  private record Likeness(int methodBucket, boolean isLight, boolean isAlone, int refusals) {}
+  private record Likeness(int methodBucket, boolean isLight, boolean isAlone, int badLuck) {}
 
   static final class Line {
     private final int weight;
@@ -66,8 +66,7 @@ final class AdmissionQueue {
 
   void add(WaitingClient client) {
     boolean isAlone = clientsByObject.merge(client.object, 1, Integer::sum) == 1;
-    var likeness =
-        new Likeness(client.methodBucket, client.isLight, isAlone, client.client.refusalsInARow());
+    var likeness = new Likeness(client.methodBucket, client.isLight, isAlone, client.badLuck);
     client.line = lines.computeIfAbsent(likeness, Line::new);
     client.line.clients.add(client);
     client.queue = this;

@@ -14,6 +14,10 @@ public final class WaitingClient {
   final String object;
   final int methodBucket;
   final boolean isLight;
+
+  /** From 0 to 3: how often its connection has been refused in a row, or how old its call is. */
+  final int badLuck;
+
   final long sinceNanos;
   private final long patienceNanos;
   final Runnable whenDone;
@@ -29,6 +33,7 @@ public final class WaitingClient {
       Client client,
       String object,
       String method,
+      int badLuck,
       long sinceNanos,
       long patienceNanos,
       Runnable whenDone) {
@@ -36,6 +41,7 @@ public final class WaitingClient {
     this.object = object;
     this.methodBucket = MethodBuckets.of(object, method);
     this.isLight = client.isLight(sinceNanos);
+    this.badLuck = badLuck;
     this.sinceNanos = sinceNanos;
     this.patienceNanos = patienceNanos;
     this.whenDone = whenDone;

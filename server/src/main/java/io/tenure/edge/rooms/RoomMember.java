@@ -162,7 +162,7 @@ public final class RoomMember {
 
   /** While it {@link #isWaiting is waiting}, a call may join the others before it is parsed. */
   public void addWaiting(WaitingCall call) {
-    calls.addWaiting(this, "", call);
+    calls.addWaiting(this, /* method= */ "", /* key= */ "", call);
   }
 
   /** The subscriber has become {@link Subscriber#isReady ready} again. */

@@ -158,6 +158,7 @@ final class SocketCalls {
       addWaiting(
           seat,
           invocation.method(),
+          invocation.key(),
           WaitingCall.of(
               invocation.arguments().size(),
               () -> admit(seat, invocation, to, tag),
@@ -178,11 +179,11 @@ final class SocketCalls {
     }
   }
 
-  void addWaiting(RoomMember seat, String method, WaitingCall call) {
+  void addWaiting(RoomMember seat, String method, String key, WaitingCall call) {
     if (!seat.isWaiting()) {
       waitingMembers++;
       seat.waiting =
-          router.calls.admission.beginWait(seat.client, room.object, method, this::waitEnded);
+          router.calls.admission.beginWait(seat.client, room.object, method, key, this::waitEnded);
     }
     router.calls.admission.addWaiting(seat.waiting, call);
   }

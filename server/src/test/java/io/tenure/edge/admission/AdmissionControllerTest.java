@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -124,6 +125,20 @@ class AdmissionControllerTest {
     endOpenCalls(8);
 
     assertThat(admitted).contains("method", "object", "unlucky");
+  }
+
+  @Test
+  void aWriteHasBeenTryingForSeconds_itPassesTheCrowdOnAnyConnection() {
+    overloadTheLane();
+    for (int i = 0; i < 1000; i++) {
+      call("first attempt", new Client(), OBJECT, "add", keyMadeAgo(10));
+      call("second attempt", new Client(), OBJECT, "add", keyMadeAgo(1500));
+    }
+
+    call("unlucky", new Client(), OBJECT, "add", keyMadeAgo(7000));
+    endOpenCalls(8);
+
+    assertThat(admitted).contains("first attempt", "second attempt", "unlucky");
   }
 
   @Test
@@ -306,14 +321,23 @@ class AdmissionControllerTest {
   }
 
   private void call(String label, Client client, String object, String method) {
+    call(label, client, object, method, /* key= */ "");
+  }
+
+  private String keyMadeAgo(long millis) {
+    return new UUID((loop.wallMillis() - millis) << 16 | 0x7000, Long.MIN_VALUE).toString();
+  }
+
+  private void call(String label, Client client, String object, String method, String key) {
     Consumer<Result> end = admit(client, object, 0);
     if (end != null) {
       admitted.add(label);
       open.add(end);
     } else {
       admission.addWaiting(
-          admission.beginWait(client, object, method, () -> {}),
-          WaitingCall.of(100, () -> call(label, client, object, method), _ -> refused.add(label)));
+          admission.beginWait(client, object, method, key, () -> {}),
+          WaitingCall.of(
+              100, () -> call(label, client, object, method, key), _ -> refused.add(label)));
     }
   }
 

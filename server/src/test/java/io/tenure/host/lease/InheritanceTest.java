@@ -101,7 +101,7 @@ class InheritanceTest {
     loop.runFor(500);
 
     assertThat(replies).hasSize(2002);
-    assertThat(replies.subList(0, 200)).map(it -> it.getValue().toStringUtf8()).contains("2");
+    assertThat(replies.subList(0, 70)).map(it -> it.getValue().toStringUtf8()).contains("2");
   }
 
   @Test
