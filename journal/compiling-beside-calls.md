@@ -35,3 +35,7 @@ A survivor loaded about 425 classes in the ten seconds around a region's loss. O
 In a profile of the first seconds, linking and the interpreter's runtime took under 3% of the serving threads. So we added nothing to [the rehearsal](warming-up.md), which already crashes hosts. Raft's elections and the search for detours are still not rehearsed.
 
 Forbidding the compiler's bets (`PerMethodTrapLimit=0`) left it 3.7 core-seconds of work in the first five seconds, against 5.4. That run was otherwise much the worse, so the flag is not set.
+
+## Taken back
+
+At full size, the less the optimiser got, the longer a failover took: [9 s in the idle class, and 15 to 25 s on one core](failover-at-full-size.md#what-failed). It has its usual priority again.

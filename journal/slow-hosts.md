@@ -28,6 +28,19 @@ Four nodes and the client shared three cores. Each figure is one run.
 | 02eea3b8 | 18.1, until the fault ended | 91,000 | They never left |
 | With the probe | 3.0 | 0 | 20 |
 
+## A host that is only somewhat slow
+
+On many machines, one host with two of its four cores stolen served 6,500 of its 16,000 calls a second, for minutes. It passed every probe, its neighbours had idle cores, and its region's edges refused calls all that time.
+
+The coordinator already shares a region's objects by slots, and hosts already hand objects over at a pace that the receiver sets. So `Relief` only lowers the slots of a host that stays behind, to about what it serves. No host declines anything, and edges agree on every owner.
+A flood is told from a slow host by the calls that it serves: a flooded one serves more than its neighbours.
+
+In one run of `stress/somewhat-slow-host-keeps-its-part`, the refusals ended 28 s after the host had slowed down. They were 5,000 a second until then. We did not run that script without the change, nor the change on many machines.
+
+One write waited 25 s in that run, since it lost the draw in each attempt. A write now waits for admission in a line for its key's age.
+
 ## What is left
+
+A host whose costly methods are behind, while its loops are punctual, gets no relief. Nor do a region's hosts when there is only one.
 
 A host that shares its core fairly with seven other busy processes waits about 25 ms at a time, and is not called starved. We kept the earlier limit of 30 ms, because on a machine that is merely full every host would otherwise fail its probes.
