@@ -25,8 +25,8 @@ The 3.2 s take work to be free: 220,000 calls share 30,000 connections, and each
 | The survivors' 24 cores, as a mean over seconds 3 to 7 | Before | Midway |
 |---|--:|--:|
 | Edges' lanes | 6.8 | 7.3 |
-| Hosts' loops | 3.1 | 3.6 |
-| Stores, and the rest | 3.2 | 3.2 |
+| Hosts' loops | 3.1 | 3.5 |
+| Stores, and the rest | 3.1 | 3.3 |
 | Compilers | 4.1 | 3.2 |
 | Collecting, and new pages of heap | 1.9 | 2.9 |
 | Idle | 3.8 | 3.2 |
@@ -48,10 +48,10 @@ Other work made requests cheaper between the third row and the fourth, so that g
 
 **A node that is only a host** had three loops for eight cores, as if it had an edge and a store beside it. Once the compilers had finished, those loops were full.
 
-**Every JVM of `dev` had compilers for the whole machine.** Fourteen survivors then ran over forty optimising threads at once. Each now has its share. This gains nothing where a node has its own machine.
+**Every JVM of `dev` had compilers for the whole machine.** Twelve survivors then ran over forty optimising threads at once. Each now has its share. This gains nothing where a node has its own machine.
 
 **The generator was a limit of its own.** It used 6.1 of its 8 cores before the fault, and never got beyond 167,000 answers a second, so no server could have been back in under about 6.5 s. It ran 300 to 600 ms late for seven seconds, which is part of every wait.
-About a third of its time went to Netty's pipelines and codecs, whose objects had left the cache. Its plain connections are now bare sockets, with a small reader of HTTP and of WebSocket frames. Its cores at `peak` fell only to 5.1, since half of the rest is the kernel's, and it now sleeps more often. It sends the same calls and makes the same checks.
+By its profile, about a third of its time went to Netty's pipelines and codecs, whose objects had left the cache. Its plain connections are now bare sockets, with a small reader of HTTP and of WebSocket frames. Its cores at `peak` fell only to 5.1, since half of the rest is the kernel's, and it now sleeps more often. It sends the same calls and makes the same checks.
 
 **A host's starts overtook everything.** It started 128 inherited objects "in each pass", by a timer. But a timer also fires between the parts of a row of turns, so the row grew without bound, and the mailbox gives up only 256 messages for each row. The host's calls then waited 0.7 s.
 Now the next 32 start in a task behind that row. Each answer of a shard also went to all of a host's loops, and was weighed by reflection for each, which took 5% of their time.
