@@ -37,7 +37,7 @@ Packets are TCP's own counts of segments, acknowledgements included, for each re
 The p99 of writes is what passing a wrong guess on gains: about 40 ms, a far site's round trip. A warm read's p99 was 71 to 74 ms either way, and we did not look into it.
 
 **A wrong guess: that each loop could keep the beat for itself,** at 2 ms with sites, 1 ms to hosts and none from them. A run with one lane at each site had 0.73 packets there. But these sites had five lanes each, with a call every 4 ms, so most calls went alone, and there were more packets in all than with direct links.
-The beat now belongs to the link, and is twice as slow.
+The beat now belongs to the link, and is twice as slow. **That has not been measured.** By the beats alone, this layout has at most 0.36 packets with data for a request at the sites, and about 0.55 between gateways and hosts. Acknowledgements come on top, and a call waits about 4 ms longer than in the table.
 
 ## Faults
 
