@@ -155,10 +155,9 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
    * For a task of a loop with sockets. Says how long it may leave them unread when it is busy.
    *
    * @param sharers how many loops share its kind of traffic evenly
-   * @param servesClients if so, the pool's work may wait for a poll that is about to happen anyway
    */
-  protected final void pace(LongSupplier patienceNanos, int sharers, boolean servesClients) {
-    polling.allowPauses(patienceNanos, sharers, servesClients, nanoTime());
+  protected final void pace(LongSupplier patienceNanos, int sharers, Senders senders) {
+    polling.allowPauses(patienceNanos, sharers, senders, nanoTime());
   }
 
   /**
@@ -275,8 +274,7 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
   private void release(long nowNanos) {
     long latestNanos = Deadlines.far(nowNanos);
     long due =
-        timers.deadlineNanos(
-            polling == null ? latestNanos : polling.deadlineNanos(nowNanos, latestNanos));
+        timers.deadlineNanos(polling == null ? latestNanos : polling.deadlineNanos(latestNanos));
     if (polling == null || polling.poller.canShareWatch()) {
       carrier = null;
     }

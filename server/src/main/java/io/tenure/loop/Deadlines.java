@@ -29,8 +29,9 @@ final class Deadlines {
     beatNanos = dueNanos;
   }
 
-  long beatNanos() {
-    return beatNanos;
+  /** Whether clients' sockets will be polled on a beat, or just have been. */
+  boolean hasBeat(long nowNanos) {
+    return nowNanos - beatNanos < Cadence.SHORT_PERIOD_NANOS;
   }
 
   boolean isBeatJustAfter(long nanos) {

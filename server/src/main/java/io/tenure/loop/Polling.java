@@ -8,11 +8,14 @@ import java.util.function.LongSupplier;
  * left to the pool's {@link Watch}. Only the loop's thread uses this, unless stated.
  */
 final class Polling {
+  private static final Beat SHORT_BEAT = Beat.atMost(Cadence.SHORT_PERIOD_NANOS);
+
   final Poller poller;
 
   private PollPace pace;
   private boolean isOnBeat;
-  private boolean setsPoolsBeat;
+  private long nextPollNanos;
+  private Senders senders = Senders.REPLICAS;
 
   /** The watch has spoken, and says no more until it is asked again. Any thread may use it. */
   volatile boolean isAnnounced;
@@ -22,31 +25,34 @@ final class Polling {
     this.pace = new PollPace(() -> 0, 1, CpuLoad::current, nowNanos);
   }
 
-  void allowPauses(LongSupplier patienceNanos, int sharers, boolean servesClients, long nowNanos) {
+  void allowPauses(LongSupplier patienceNanos, int sharers, Senders senders, long nowNanos) {
     pace = new PollPace(patienceNanos, sharers, CpuLoad::current, nowNanos);
-    setsPoolsBeat = servesClients;
+    this.senders = senders;
   }
 
   /** Returns whether it has polled. */
   boolean pollIfDue(long nowNanos, Deadlines deadlines) {
-    if (isOnBeat ? pace.waitNanos(nowNanos) > 0 : !isAnnounced) {
+    if (isOnBeat ? nextPollNanos - nowNanos > 0 : !isAnnounced) {
       return false;
     }
     isAnnounced = false;
     pace.polled(nowNanos, poller.pollNow());
-    long waitNanos = poller.canShareWatch() ? pace.waitNanos(nowNanos) : 0;
-    isOnBeat = waitNanos > 0;
+    nextPollNanos =
+        senders == Senders.PEERS && deadlines.hasBeat(nowNanos)
+            ? SHORT_BEAT.firstAfter(nowNanos)
+            : nowNanos + pace.waitNanos(nowNanos);
+    isOnBeat = poller.canShareWatch() && nextPollNanos - nowNanos > 0;
     if (!isOnBeat) {
       poller.rearm();
-    } else if (setsPoolsBeat && pace.isLeisurely()) {
-      deadlines.expectBeat(nowNanos + waitNanos);
+    } else if (senders == Senders.CLIENTS && pace.isLeisurely()) {
+      deadlines.expectBeat(nextPollNanos);
     }
     return true;
   }
 
   /** When the next poll or one of the poller's own timers is due, or else {@code latestNanos}. */
-  long deadlineNanos(long nowNanos, long latestNanos) {
-    long pollNanos = nowNanos + pace.waitNanos(nowNanos);
-    return poller.deadlineNanos(isOnBeat && pollNanos - latestNanos < 0 ? pollNanos : latestNanos);
+  long deadlineNanos(long latestNanos) {
+    boolean isPollSooner = isOnBeat && nextPollNanos - latestNanos < 0;
+    return poller.deadlineNanos(isPollSooner ? nextPollNanos : latestNanos);
   }
 }

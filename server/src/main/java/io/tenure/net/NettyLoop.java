@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoopGroup;
 import io.tenure.loop.CarriedLoop;
 import io.tenure.loop.LoopPool;
+import io.tenure.loop.Senders;
 import java.util.function.LongSupplier;
 
 /** A loop with sockets, which protocol logic shares with the Netty handlers that serve them. */
@@ -27,7 +28,7 @@ public final class NettyLoop extends CarriedLoop {
   }
 
   /** Any thread may call this. The patience is asked for on the loop. See {@link #pace}. */
-  public void allowPauses(LongSupplier patienceNanos, int sharers, boolean servesClients) {
-    execute(() -> pace(patienceNanos, sharers, servesClients));
+  public void allowPauses(LongSupplier patienceNanos, int sharers, Senders senders) {
+    execute(() -> pace(patienceNanos, sharers, senders));
   }
 }

@@ -12,6 +12,7 @@ import io.tenure.edge.http.NodeControls;
 import io.tenure.edge.routing.Hints;
 import io.tenure.edge.yjs.YjsProtocol;
 import io.tenure.gateway.Gateway;
+import io.tenure.loop.Senders;
 import io.tenure.net.NettyLoop;
 import io.tenure.wire.Address;
 import java.net.InetSocketAddress;
@@ -43,7 +44,7 @@ final class EdgeRole {
       Address address = Address.edgeLane(wiring.self.getId(), i);
       Lane lane = wiring.start(address, loop, context -> new Lane(context, hints, budgets));
       lanes.put(loop.events(), lane);
-      loop.allowPauses(lane::patienceNanos, sockets.httpThreads, /* servesClients= */ true);
+      loop.allowPauses(lane::patienceNanos, sockets.httpThreads, Senders.CLIENTS);
     }
     // On the links' loop, what it passes on changes no thread, and waits for no client's socket.
     wiring.start(Address.gateway(wiring.self.getId()), wiring.transport.loop(), Gateway::new);

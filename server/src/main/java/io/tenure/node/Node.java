@@ -109,7 +109,7 @@ final class Node implements NodeControls {
       transport.forbidDetours();
     }
     NettyLoop.of(links)
-        .allowPauses(transport::patienceNanos, /* sharers= */ 1, /* servesClients= */ false);
+        .allowPauses(transport::patienceNanos, /* sharers= */ 1, sockets.sendersOnLinks);
     StallRecorder.start(folder.stallLog(), meters);
     TelemetryOptions telemetry = options.telemetry;
     traceExport = telemetry.traceExport(self);

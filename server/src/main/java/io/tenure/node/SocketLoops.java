@@ -6,6 +6,7 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.tenure.loop.CpuLoad;
 import io.tenure.loop.LoopPool;
+import io.tenure.loop.Senders;
 import io.tenure.loop.TimeSlice;
 import io.tenure.net.NettyLoop;
 import io.tenure.net.Sockets;
@@ -30,6 +31,7 @@ final class SocketLoops {
   final int httpThreads;
   final EventLoopGroup http;
   final EventLoop links;
+  final Senders sendersOnLinks;
 
   SocketLoops(NodeOptions options) {
     if (!Epoll.isAvailable()) {
@@ -45,6 +47,8 @@ final class SocketLoops {
     http = newLoops("http", httpThreads, options.has(Role.EDGE));
     links = newLoops("links", 1, /* isShared= */ true).next();
     NettyLoop.of(links).goFirst();
+    boolean hasReplicas = options.has(Role.STORE) || options.has(Role.COORDINATOR);
+    sendersOnLinks = hasReplicas ? Senders.REPLICAS : Senders.PEERS;
   }
 
   private static void serve(Runnable work) {
