@@ -13,6 +13,11 @@ export interface EffectContext {
   /** Tells the object's subscribers of progress. It resolves late if many events are unsaved. */
   emit(data: unknown): Promise<void>;
   /**
+   * Adds to the body of the response that `streamOf` has made of this effect. It resolves late while
+   * the client is behind, and with false if nobody reads that response any more.
+   */
+  write(data: string | Uint8Array): Promise<boolean>;
+  /**
    * Does the work, and resolves with its result once that is durable. In any later run of this
    * effect, as after a failover or a deploy, it resolves with the saved result instead.
    *

@@ -26,3 +26,4 @@ export type { ObjectRef } from "./refs.js";
 export type { Sql, SqlRows, SqlValue } from "./sql.js";
 export type { EventOf, Integer, Json } from "./types.js";
 export { YjsRoom } from "./yjs-room.js";
+export { eventStream, streamOf } from "./streams.js";

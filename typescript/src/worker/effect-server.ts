@@ -9,6 +9,7 @@ import { Violation } from "../errors.js";
 import { toSentOrBytes } from "../values/encode.js";
 import { EffectSteps } from "./effect-steps.js";
 import { decodeForEffect, encodeForEffect } from "./effect-values.js";
+import { EffectWrites } from "./effect-writes.js";
 import { endingFor, traceOf } from "./failures.js";
 import { type Field, FROM_HOST, fromHost, quit, toHost } from "./frames.js";
 import { effects } from "./registry.js";
@@ -33,6 +34,7 @@ class EffectRun {
   readonly #unsaved: { chars: number; resolve: () => void }[] = [];
   #unsavedChars = 0;
   #steps: EffectSteps | undefined;
+  #writes: EffectWrites | undefined;
 
   constructor(readonly id: string) {}
 
@@ -47,6 +49,7 @@ class EffectRun {
       signal: this.#stop.signal,
       config: (wanted, fallback) => settingIn(settings, wanted, fallback),
       emit: (data) => this.#emit(toSentOrBytes(data, "the event")),
+      write: (data) => this.writes().add(data),
       step: (step, work) => this.steps().run(step, work),
     };
     let given: unknown;
@@ -58,6 +61,9 @@ class EffectRun {
     try {
       report(this.id);
       const value = await code(given, context);
+      if (this.#writes) {
+        await this.#writes.drained();
+      }
       this.end(["returned", encodeForEffect(name, "result", value)]);
     } catch (error) {
       this.end(endingFor(error));
@@ -72,6 +78,11 @@ class EffectRun {
   steps(): EffectSteps {
     this.#steps ??= new EffectSteps((...fields) => report(this.id, ...fields), this.#stop.signal);
     return this.#steps;
+  }
+
+  writes(): EffectWrites {
+    this.#writes ??= new EffectWrites((...fields) => report(this.id, ...fields), this.#stop.signal);
+    return this.#writes;
   }
 
   eventSaved(): void {
@@ -148,6 +159,11 @@ function obey([order, id = "", ...fields]: string[]): void {
     runs.get(id)?.eventSaved();
   } else if (order === "step") {
     runs.get(id)?.steps().answered(fields[0]!, fields[1]);
+  } else if (order === "written") {
+    runs
+      .get(id)
+      ?.writes()
+      .answered(fields[0] !== "");
   } else if (order === "abort") {
     runs.get(id)?.abort();
   } else {

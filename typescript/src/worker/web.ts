@@ -161,5 +161,24 @@ export async function fieldsOfResponse(response: unknown): Promise<Field[]> {
     throw new Violation("onRequest must return a Response");
   }
   const body = Buffer.from(await response.arrayBuffer());
-  return [response.status, [...response.headers].flat().map(bytesOf), body.toString("base64")];
+  const headers = [...response.headers].filter(([name]) => name !== SOURCE).flat();
+  const source = response.headers.get(SOURCE)?.split(" ") ?? [];
+  return [response.status, headers.map(bytesOf), body.toString("base64"), ...source];
+}
+
+/**
+ * Says where a body will come from. A header survives the copies that middleware makes of a
+ * response. Its name is random, so none that a handler passes on from a client can be taken for it.
+ */
+const SOURCE = `tenure-source-${randomUUID()}`;
+
+export function streamedResponse(
+  source: string,
+  contentType: string,
+  init?: ResponseInit,
+): Response {
+  const response = new Response(null, init);
+  response.headers.set("content-type", contentType);
+  response.headers.set(SOURCE, source);
+  return response;
 }

@@ -1,6 +1,7 @@
 export { Agent } from "./agent.js";
 export { Cabinet } from "./cabinet.js";
 export { Errand, fetchText } from "./errand.js";
+export { Feed } from "./feed.js";
 export { Form } from "./form.js";
 export { Lobby } from "./lobby.js";
 export { Memo } from "./memo.js";

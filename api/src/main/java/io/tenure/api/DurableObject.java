@@ -301,6 +301,17 @@ public abstract class DurableObject {
   }
 
   /**
+   * A response for {@link #onRequest} whose body is what an effect {@linkplain Effect.Context#write
+   * writes}. This turn must have started the effect. The body ends once the effect has returned and
+   * {@link #onEffect} is saved. If the effect fails or its owner is lost, the response is broken
+   * off, so that no client takes a part for the whole.
+   */
+  protected final WebResponse streamOf(String effectKey, String contentType) {
+    context.streamEffect(Objects.requireNonNull(effectKey, "effectKey"));
+    return WebResponse.streaming(contentType, effectKey);
+  }
+
+  /**
    * Stops the effect with this key. Its thread is interrupted, none of its events follows this
    * turn, and no later owner starts it. {@link #onEffect} then hears of a failure with the code
    * {@code cancelled}. What it has done outside stays done. Like a write, this counts only if the

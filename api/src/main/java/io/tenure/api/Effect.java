@@ -1,5 +1,7 @@
 package io.tenure.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.concurrent.Callable;
 
 /**
@@ -45,6 +47,21 @@ public interface Effect {
      * @throws InterruptedException if this run has been stopped
      */
     void emit(Object data) throws InterruptedException;
+
+    /**
+     * Adds to the body of the response that {@link DurableObject#streamOf} has made of this effect.
+     * It waits while the client is behind.
+     *
+     * @return false if nobody reads that response any more, as after a failover. The effect may go
+     *     on all the same
+     * @throws InterruptedException if this run has been stopped
+     */
+    boolean write(byte[] bytes) throws InterruptedException;
+
+    /** The same for text, in UTF-8. */
+    default boolean write(String text) throws InterruptedException {
+      return write(text.getBytes(UTF_8));
+    }
 
     /**
      * Does the work, and returns its result once that is durable. In any later run of this effect,

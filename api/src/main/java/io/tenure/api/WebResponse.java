@@ -7,6 +7,7 @@ import java.net.URLEncoder;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 
 /** What {@link DurableObject#onRequest} answers. It is immutable. A status is from 200 to 599. */
@@ -17,7 +18,16 @@ public final class WebResponse {
   private final List<Map.Entry<String, String>> headers;
   private final byte[] body;
 
+  /** Null unless the body is streamed. Then it is an effect's key, or the number of an event. */
+  private final Object source;
+
   private WebResponse(int status, List<Map.Entry<String, String>> headers, byte[] body) {
+    this(status, headers, body, null);
+  }
+
+  private WebResponse(
+      int status, List<Map.Entry<String, String>> headers, byte[] body, Object source) {
+    this.source = source;
     this.status = status;
     this.headers = headers;
     this.body = body;
@@ -43,6 +53,22 @@ public final class WebResponse {
     return owning(status, contentType, body.clone());
   }
 
+  /**
+   * The object's events after this one, as server-sent events, for as long as the client listens. A
+   * client that sends {@code Last-Event-ID} resumes from there instead.
+   */
+  public static WebResponse events(long after) {
+    if (after < 0) {
+      throw new IllegalArgumentException("an event's number is not negative");
+    }
+    return streaming("text/event-stream", after);
+  }
+
+  static WebResponse streaming(String contentType, Object source) {
+    return new WebResponse(
+        200, List.of(Map.entry("content-type", contentType)), new byte[0], source);
+  }
+
   private static WebResponse owning(int status, String contentType, byte[] body) {
     return new WebResponse(status, List.of(Map.entry("content-type", contentType)), body);
   }
@@ -59,7 +85,7 @@ public final class WebResponse {
    */
   public WebResponse withHeader(String name, String value) {
     return new WebResponse(
-        status, WebHeaders.plus(WebHeaders.minus(headers, name), name, value), body);
+        status, WebHeaders.plus(WebHeaders.minus(headers, name), name, value), body, source);
   }
 
   /** A copy that a browser saves under this name, which may be any text. */
@@ -82,6 +108,16 @@ public final class WebResponse {
   /** All headers, with names in lower case. */
   public List<Map.Entry<String, String>> headers() {
     return headers;
+  }
+
+  /** The key of the effect that writes the body, if one does. */
+  public Optional<String> streamedEffect() {
+    return source instanceof String key ? Optional.of(key) : Optional.empty();
+  }
+
+  /** The number that was given to {@link #events}, if that has made this response. */
+  public OptionalLong eventsAfter() {
+    return source instanceof Long after ? OptionalLong.of(after) : OptionalLong.empty();
   }
 
   /** A copy of the body. */

@@ -97,13 +97,25 @@ final class LocalClient {
     EdgeChecks.check(call);
     Reply reply =
         run(call.getMethod().equals("GET") ? WebCalls.READ : WebCalls.WRITE, call.toByteString());
-    if (!isHead || reply.getStatus() != Status.OK) {
+    if (reply.getStatus() != Status.OK) {
       return reply;
     }
     WebAnswer answer = WebCalls.answerIn(reply.getValue()).orElseThrow();
-    return reply.toBuilder()
-        .setValue(answer.toBuilder().clearBody().build().toByteString())
-        .build();
+    WebAnswer.Builder whole = answer.toBuilder().clearStream();
+    if (isHead) {
+      whole.clearBody();
+    } else if (WebCalls.isStreamed(answer)) {
+      synchronized (test) {
+        whole.setBody(new LocalStreams(test, this, object).bodyOf(answer, call));
+      }
+    }
+    return reply.toBuilder().setValue(whole.build().toByteString()).build();
+  }
+
+  /** Returns an id to which the object can send, as to a socket. */
+  long takeSeat() {
+    subscribe();
+    return SocketIds.create(LocalCluster.EDGE, ++socketCount << Short.SIZE);
   }
 
   /** A socket keeps the caller who opened it. */
@@ -161,8 +173,7 @@ final class LocalClient {
   /** Returns the socket's id as the reply's value, if it is admitted. */
   Reply connect(Map<String, String> parameters) {
     synchronized (test) {
-      subscribe();
-      long socket = SocketIds.create(LocalCluster.EDGE, ++socketCount << Short.SIZE);
+      long socket = takeSeat();
       String id = SocketIds.format(socket);
       if (type.hasHook(ObjectType.CONNECT_HOOK)) {
         Reply reply =

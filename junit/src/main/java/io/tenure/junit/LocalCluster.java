@@ -48,6 +48,7 @@ import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -156,6 +157,23 @@ final class LocalCluster {
     await(() -> !replies.isEmpty());
     catchUp();
     return replies.getFirst();
+  }
+
+  /** Makes the call again and again, whenever so much of the loop's time has passed. */
+  Runnable repeat(Call.Builder call, Duration pause) {
+    var isStopped = new AtomicBoolean();
+    repeatUntil(isStopped, call, pause);
+    return () -> isStopped.set(true);
+  }
+
+  private void repeatUntil(AtomicBoolean isStopped, Call.Builder call, Duration pause) {
+    loop.after(
+        pause.toNanos(),
+        () -> {
+          if (!isStopped.get()) {
+            send(call, _ -> repeatUntil(isStopped, call, pause));
+          }
+        });
   }
 
   /** Returns the number of the subscription. */

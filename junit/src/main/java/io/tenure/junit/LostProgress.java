@@ -22,6 +22,8 @@ final class LostProgress implements EffectRun.Progress, EffectSteps {
   /** It is saved only once another follows. Null at first. */
   private Step last;
 
+  private boolean hasWritten;
+
   LostProgress(SavingProgress saving) {
     this.saving = saving;
   }
@@ -29,6 +31,13 @@ final class LostProgress implements EffectRun.Progress, EffectSteps {
   @Override
   public synchronized void emit(ByteString json) {
     events.add(json);
+  }
+
+  /** Nothing is sent, and no further step saved, so that the next run writes the whole body. */
+  @Override
+  public synchronized CompletableFuture<Boolean> write(ByteString bytes) {
+    hasWritten = true;
+    return CompletableFuture.completedFuture(true);
   }
 
   @Override
@@ -47,7 +56,7 @@ final class LostProgress implements EffectRun.Progress, EffectSteps {
     Step earlier = last;
     last = new Step(List.copyOf(events), name, result);
     events.clear();
-    if (earlier == null) {
+    if (earlier == null || hasWritten) {
       return CompletableFuture.completedFuture(null);
     }
     for (ByteString event : earlier.eventsBefore) {

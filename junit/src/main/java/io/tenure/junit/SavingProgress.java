@@ -16,6 +16,11 @@ record SavingProgress(EffectRun.Progress host, LocalCluster cluster)
   }
 
   @Override
+  public CompletableFuture<Boolean> write(ByteString bytes) {
+    return awaited(host.write(bytes));
+  }
+
+  @Override
   public EffectSteps steps() {
     return this;
   }

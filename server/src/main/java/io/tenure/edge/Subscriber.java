@@ -74,6 +74,14 @@ public interface Subscriber {
     return false;
   }
 
+  /**
+   * Whether it stands for a response that the object's HTTP handler has given. The object is then
+   * neither asked to admit it, nor told that it is there.
+   */
+  default boolean isResponse() {
+    return false;
+  }
+
   /** Whether it takes part in presence. The answer never changes. */
   default boolean wantsViews() {
     return false;

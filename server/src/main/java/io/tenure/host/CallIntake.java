@@ -22,6 +22,7 @@ import io.tenure.host.shard.ShardClient;
 import io.tenure.host.usage.HotObjects;
 import io.tenure.host.usage.Invitations;
 import io.tenure.host.usage.MethodMeters;
+import io.tenure.payload.StreamCalls;
 import io.tenure.payload.WebCalls;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
@@ -193,6 +194,7 @@ final class CallIntake {
       case Methods.END_QUARANTINE -> new Work.EndQuarantine();
       case Methods.DEAD_LETTERS -> new Work.DeadLetters();
       case Methods.QUERY_DATABASE -> new Work.QueryDatabase();
+      case StreamCalls.READ -> new Work.ReadStream();
       case Methods.RESTORE -> new Work.Restore();
       default ->
           Methods.isRaw(call.getMethod()) ? new Work.Raw(new RawCall(call)) : Work.Invoke.METHOD;

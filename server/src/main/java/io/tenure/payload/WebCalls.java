@@ -80,8 +80,13 @@ public final class WebCalls {
       return Optional.of("a response's status is from 200 to 599");
     } else if (answer.getBody().size() > MAX_BODY_BYTES) {
       return Optional.of("a response's body is at most " + (MAX_BODY_BYTES >> 20) + " MiB");
-    } else if (hasNoBody(answer.getStatus()) && !answer.getBody().isEmpty()) {
+    } else if (hasNoBody(answer.getStatus())
+        && (!answer.getBody().isEmpty() || isStreamed(answer))) {
       return Optional.of("a response with status " + answer.getStatus() + " has no body");
+    } else if (isStreamed(answer) && !answer.getBody().isEmpty()) {
+      return Optional.of("a streamed response has no other body");
+    } else if (answer.getEventsAfter() < 0) {
+      return Optional.of("an event's number is not negative");
     }
     int bytes = 0;
     for (WebHeader header : answer.getHeadersList()) {
@@ -98,6 +103,10 @@ public final class WebCalls {
       }
     }
     return Optional.empty();
+  }
+
+  public static boolean isStreamed(WebAnswer answer) {
+    return answer.getStreamCase() != WebAnswer.StreamCase.STREAM_NOT_SET;
   }
 
   public static boolean hasNoBody(int status) {

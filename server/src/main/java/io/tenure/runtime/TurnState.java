@@ -90,6 +90,11 @@ public interface TurnState {
 
   void send(SocketOutput output);
 
+  /** Has an effect write a response. Returns false unless this turn has started it. */
+  default boolean streamEffect(String key) {
+    return false;
+  }
+
   /** How often the cluster has been restored from a backup. */
   default long generation() {
     return 0;

@@ -183,6 +183,14 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
   }
 
   @Override
+  public void streamEffect(String key) {
+    if (!state().streamEffect(key)) {
+      throw state.remember(
+          new Violation("streamOf takes the key of an effect that this turn has started"));
+    }
+  }
+
+  @Override
   public byte[] yjsDocument() {
     requireMethod("read the document");
     return RoomInstance.running().since(null).updates().getFirst().toByteArray();

@@ -53,6 +53,8 @@ public interface ObjectContext {
 
   Sql sql();
 
+  void streamEffect(String key);
+
   byte[] yjsDocument();
 
   byte[] latestYjsEdit();

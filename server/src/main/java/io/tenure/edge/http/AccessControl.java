@@ -157,6 +157,18 @@ public final class AccessControl {
     AccessToken token = tokens == null ? null : verify(text, channel);
     CallerInfo caller = token == null ? unverified(text) : callerOf(token, object);
     takeFromRate(caller, channel);
+    return sessionFor(token, caller, object, channel, crypto);
+  }
+
+  /** The token of a request that {@link #identify} has accepted. Null if none is asked for. */
+  AccessToken tokenOf(HttpRequest request, Channel channel) throws Refusal {
+    return tokens == null ? null : verify(bearerIn(request), channel);
+  }
+
+  /** Counts as one of the caller's sockets, and lasts as long as the token, which may be null. */
+  SocketSession sessionFor(
+      AccessToken token, CallerInfo caller, String object, Channel channel, CryptoQueue crypto)
+      throws Refusal {
     Object holder = keyOf(caller, channel);
     if (sockets != null && !sockets.tryAcquire(holder)) {
       throw new Refusal(Code.OVERLOADED, "this caller has too many sockets open at this edge");

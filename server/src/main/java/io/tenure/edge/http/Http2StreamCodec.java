@@ -27,7 +27,8 @@ import io.netty.util.ReferenceCountUtil;
  *
  * <p>Responses are prepared as the bytes of HTTP/1.1, which keeps that protocol fast, so this reads
  * a head that the node itself has just written. A head always comes whole in one write, and the
- * body may follow in others.
+ * body may follow in others. One that the head calls chunked comes without that framing, and ends
+ * with an empty write.
  */
 final class Http2StreamCodec extends ChannelDuplexHandler {
   private static final int LINE_END_BYTES = 2;
@@ -36,6 +37,8 @@ final class Http2StreamCodec extends ChannelDuplexHandler {
 
   /** A stream counts only whole writes as sent, and its idle timeout has to see progress. */
   private static final int PIECE_BYTES = 128 << 10;
+
+  private static final long UNKNOWN_LENGTH = Long.MAX_VALUE;
 
   private boolean hasRequest;
   private boolean wantsBody = true;
@@ -85,7 +88,9 @@ final class Http2StreamCodec extends ChannelDuplexHandler {
     if (!isInBody) {
       Http2Headers head = readHead(bytes);
       isInBody = head.status().charAt(0) != '1';
-      bodyBytesLeft = wantsBody ? head.getLong(HttpHeaderNames.CONTENT_LENGTH, 0) : 0;
+      boolean isStreamed = head.remove(HttpHeaderNames.TRANSFER_ENCODING);
+      long length = isStreamed ? UNKNOWN_LENGTH : head.getLong(HttpHeaderNames.CONTENT_LENGTH, 0);
+      bodyBytesLeft = wantsBody ? length : 0;
       var frame = new DefaultHttp2HeadersFrame(head, isInBody && bodyBytesLeft == 0);
       if (!bytes.isReadable()) {
         bytes.release();
@@ -94,7 +99,7 @@ final class Http2StreamCodec extends ChannelDuplexHandler {
       }
       context.write(frame);
     }
-    bodyBytesLeft -= bytes.readableBytes();
+    bodyBytesLeft = bytes.isReadable() ? bodyBytesLeft - bytes.readableBytes() : 0;
     while (bytes.readableBytes() > PIECE_BYTES) {
       context.write(new DefaultHttp2DataFrame(bytes.readRetainedSlice(PIECE_BYTES)));
     }

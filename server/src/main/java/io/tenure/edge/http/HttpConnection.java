@@ -77,6 +77,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   /** The response that waits for the loop's flush, or null. */
   private EncodedResponse owed;
 
+  /** Null unless the response that is being given has a body that comes later. */
+  private StreamedResponse stream;
+
   HttpConnection(Routes routes, Holding holding) {
     this(routes, holding, new Client());
   }
@@ -352,6 +355,33 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     send(bytes, _ -> {});
   }
 
+  boolean wantsBody() {
+    return wantsBody;
+  }
+
+  void closeAfterResponse() {
+    ending = Ending.CLOSE;
+  }
+
+  /** With null, that response no longer needs to hear of the connection. */
+  void streams(StreamedResponse response) {
+    stream = response;
+    if (stream != null && inputEnded) {
+      stream.breakOff();
+    }
+  }
+
+  ByteBuf headOf(EncodedResponse streamed) {
+    settleEnding();
+    return streamed.encode(context.alloc(), moreHeaders, ending, /* withBody= */ false);
+  }
+
+  /** Sends the last bytes of a response that was begun with {@link #headOf}. */
+  void endStream(ByteBuf last) {
+    settleEnding();
+    send(last, _ -> {});
+  }
+
   private void settleEnding() {
     if (bells > 0) {
       ending = Ending.CLOSE;
@@ -402,7 +432,11 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
       if (expected != null) {
         expected.isGone = true;
       }
+      streams(stream);
       closeIfDone();
+    } else if (event instanceof ConnectionDrainer.Bell && stream != null) {
+      bells++;
+      stream.drain();
     } else if (event instanceof ReadThrottle.BacklogEnded) {
       notifyIfAllAnswered();
     } else if (event instanceof ConnectionDrainer.Bell

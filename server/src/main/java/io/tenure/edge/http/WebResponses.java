@@ -5,15 +5,31 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tenure.edge.Code;
+import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
+import io.tenure.payload.ServerSentEvents.Id;
 import io.tenure.payload.WebAnswer;
 import io.tenure.payload.WebCalls;
 import io.tenure.payload.WebHeader;
+import io.tenure.security.tokens.AccessToken;
+import io.tenure.wire.CallerInfo;
 import java.util.LinkedHashSet;
+import java.util.OptionalLong;
 import java.util.Set;
 
-/** Sends what an object's HTTP handler has answered. */
-final class WebResponses {
+/**
+ * Sends what an object's HTTP handler has answered to one request.
+ *
+ * @param token null for a stranger, and on an edge that asks for none
+ */
+record WebResponses(
+    Lane edge,
+    HttpConnection client,
+    String object,
+    boolean isHttp10,
+    String lastEventId,
+    AccessToken token,
+    CallerInfo caller) {
   /**
    * Objects serve from the console's origin, and may serve what a user has uploaded. The sandbox
    * gives such a page an origin of its own, so it cannot read the console's storage or window, and
@@ -29,21 +45,19 @@ final class WebResponses {
   private static final ByteString MALFORMED =
       ByteString.copyFromUtf8("the object's response is malformed");
 
-  private WebResponses() {}
-
   /**
    * The host has checked the response, but a line break here would be too costly to take on trust.
    */
-  static void send(Result result, HttpConnection client) {
+  void send(Result result, AccessControl access) {
     WebCalls.answerIn(result.value())
         .ifPresentOrElse(
-            answer -> send(answer, result, client),
+            answer -> send(answer, result, access),
             () ->
                 client.answer(
                     new Result(Code.OBJECT_FAILED, MALFORMED, "", 0, result.mayHaveApplied())));
   }
 
-  private static void send(WebAnswer answer, Result result, HttpConnection client) {
+  private void send(WebAnswer answer, Result result, AccessControl access) {
     var lines =
         new StringBuilder("HTTP/1.1 " + HttpResponseStatus.valueOf(answer.getStatus()) + "\r\n");
     lines.append(OWN_LINES);
@@ -57,14 +71,37 @@ final class WebResponses {
     if (!names.contains("cache-control")) {
       lines.append("cache-control: no-store\r\n");
     }
-    boolean hasBody = !WebCalls.hasNoBody(answer.getStatus());
-    client.answer(
-        result,
+    boolean hasLength = !WebCalls.hasNoBody(answer.getStatus()) && !WebCalls.isStreamed(answer);
+    var response =
         new EncodedResponse(
             EncodedResponse.bytesOf(lines.toString()),
             result.owner(),
             result.epoch(),
-            /* hasLength= */ hasBody,
-            hasBody ? answer.getBody() : ByteString.EMPTY));
+            hasLength,
+            hasLength ? answer.getBody() : ByteString.EMPTY);
+    if (!WebCalls.isStreamed(answer) || !client.wantsBody()) {
+      client.answer(result, response);
+    } else if (answer.hasStreamedEffect()) {
+      new EffectResponse(client, response, isHttp10, answer.getStreamedEffect())
+          .join(edge, object, OptionalLong.empty());
+    } else {
+      sendEvents(
+          response,
+          Id.in(lastEventId).orElse(Id.of(answer.getEventsAfter(), edge.generation())),
+          result,
+          access);
+    }
+  }
+
+  private void sendEvents(EncodedResponse head, Id after, Result result, AccessControl access) {
+    try {
+      SocketSession session =
+          access.sessionFor(token, caller, object, client.channel(), client.routes.crypto);
+      new EventsResponse(client, head, isHttp10, edge, after, session)
+          .join(edge, object, OptionalLong.of(after.number()));
+    } catch (Refusal refusal) {
+      Result why = refusal.result();
+      client.answer(new Result(why.code(), why.value(), "", 0, result.mayHaveApplied()));
+    }
   }
 }

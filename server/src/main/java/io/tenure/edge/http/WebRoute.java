@@ -10,12 +10,14 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpVersion;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
 import io.tenure.payload.WebCall;
 import io.tenure.payload.WebCalls;
+import io.tenure.security.tokens.AccessToken;
 import io.tenure.wire.CallerInfo;
 import io.tenure.wire.CallerKeys;
 import io.tenure.wire.KeySpellings;
@@ -63,11 +65,13 @@ record WebRoute(Lane edge, AccessControl access, OriginPolicy origins, HttpConne
     String rest = segments.length == 2 ? "" : segments[2];
     String ownPath = ownPath(rest);
     CallerInfo caller;
+    AccessToken token = null;
     Refusal unlessPublic = null;
     try {
       // The token comes first, since a handler must not see a good one, whichever page sent it.
       caller = access.identify(request, object, channel, /* writes= */ !isRead);
       origins.check(request, access.asksForTokens());
+      token = access.tokenOf(request, channel);
     } catch (Refusal refusal) {
       if (refusal.result().code() == Code.UNAVAILABLE && access.hasOwnCredential(request)) {
         throw refusal;
@@ -105,7 +109,20 @@ record WebRoute(Lane edge, AccessControl access, OriginPolicy origins, HttpConne
             caller,
             Routes.spanFor(headers, edge.tracing()));
     Refusal refusal = unlessPublic;
-    edge.call(client.share, invocation, client.expectAnswer(result -> answer(result, refusal)), 0);
+    var responses =
+        new WebResponses(
+            edge,
+            client,
+            object,
+            request.protocolVersion().equals(HttpVersion.HTTP_1_0),
+            headers.get("Last-Event-ID", ""),
+            token,
+            caller);
+    edge.call(
+        client.share,
+        invocation,
+        client.expectAnswer(result -> answer(result, refusal, responses)),
+        0);
   }
 
   private static String ownPath(String rest) throws Refusal {
@@ -134,14 +151,14 @@ record WebRoute(Lane edge, AccessControl access, OriginPolicy origins, HttpConne
     return text.toStringUtf8();
   }
 
-  private void answer(Result result, Refusal unlessPublic) {
+  private void answer(Result result, Refusal unlessPublic, WebResponses responses) {
     if (result.code() == Code.FORBIDDEN && unlessPublic != null) {
       Result refused = unlessPublic.result();
       client.answer(new Result(refused.code(), refused.value(), "", 0, result.mayHaveApplied()));
     } else if (result.code() != Code.OK) {
       client.answer(result);
     } else {
-      WebResponses.send(result, client);
+      responses.send(result, access);
     }
   }
 }

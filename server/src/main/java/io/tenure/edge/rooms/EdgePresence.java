@@ -62,7 +62,9 @@ final class EdgePresence {
     this.wantsIds = wantsIds;
     hasReported = false;
     if (wantsIds) {
-      seats.forEach(seat -> joined.add(seat.id()));
+      seats.stream()
+          .filter(seat -> !seat.subscriber.isResponse())
+          .forEach(seat -> joined.add(seat.id()));
     }
     if (wantsIds || !viewers.isEmpty()) {
       changed();
@@ -77,7 +79,7 @@ final class EdgePresence {
   }
 
   void add(RoomMember seat) {
-    if (wantsIds) {
+    if (wantsIds && !seat.subscriber.isResponse()) {
       joined.add(seat.id());
       changed();
     }
@@ -91,7 +93,7 @@ final class EdgePresence {
   }
 
   void remove(RoomMember seat) {
-    if (wantsIds && !joined.remove(seat.id())) {
+    if (wantsIds && !seat.subscriber.isResponse() && !joined.remove(seat.id())) {
       left.add(seat.id());
     }
     if (viewers.remove(seat) != null || wantsIds) {

@@ -55,7 +55,7 @@ final class Membership {
       return;
     }
     members.put(member.id(), member);
-    if (!objectDecides) {
+    if (!objectDecides || member.subscriber.isResponse()) {
       seat.accept(member);
       return;
     }

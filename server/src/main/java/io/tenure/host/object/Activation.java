@@ -671,4 +671,9 @@ public final class Activation extends TimedResident
             : Replies.error(Status.OVERLOADED, "the object has too many calls waiting");
     request.reply(refusal.setObjectPressure(runner == null ? 0 : runner.waiting.pressure()));
   }
+
+  /** Null while its outbox is empty. */
+  OutboxDispatcher outboxOrNull() {
+    return attached.outbox;
+  }
 }

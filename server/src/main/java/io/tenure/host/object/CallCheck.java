@@ -3,6 +3,7 @@ package io.tenure.host.object;
 import io.tenure.cluster.Layout;
 import io.tenure.host.code.UnknownType;
 import io.tenure.host.reply.Replies;
+import io.tenure.payload.StreamCalls;
 import io.tenure.payload.WebCalls;
 import io.tenure.payload.YjsCalls;
 import io.tenure.runtime.ObjectType;
@@ -86,6 +87,10 @@ public final class CallCheck {
           ? null
           : Replies.error(
               Status.NOT_FOUND, typeName + " has no onText or onBytes, and so no raw sockets");
+    }
+    if (method.equals(StreamCalls.READ) && !call.hasOrigin()) {
+      // The handler has answered this client, and only that answer names the stream.
+      return null;
     }
     if (YjsCalls.includes(method) && !call.hasOrigin()) {
       return type.isYjsRoom()

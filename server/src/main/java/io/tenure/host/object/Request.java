@@ -9,6 +9,7 @@ import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.turn.OutboxAllowance;
 import io.tenure.host.usage.CallTrace;
 import io.tenure.host.usage.MethodMeters;
+import io.tenure.payload.StreamCalls;
 import io.tenure.payload.WebCalls;
 import io.tenure.payload.YjsCalls;
 import io.tenure.runtime.Arguments;
@@ -426,6 +427,8 @@ public final class Request extends CallingRequest {
   }
 
   private static boolean isBuiltInRead(String method) {
-    return method.equals(WebCalls.READ) || YjsCalls.READS.contains(method);
+    return method.equals(WebCalls.READ)
+        || method.equals(StreamCalls.READ)
+        || YjsCalls.READS.contains(method);
   }
 }

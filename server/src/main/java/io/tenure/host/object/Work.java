@@ -7,12 +7,14 @@ import io.tenure.host.alarms.StepAlarms;
 import io.tenure.host.idempotency.UsualSpelling;
 import io.tenure.host.outbox.DeadLetterWork;
 import io.tenure.host.outbox.IncomingMessage;
+import io.tenure.host.outbox.OutboxDispatcher;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.rooms.RawCall;
 import io.tenure.host.turn.ClosedSockets;
 import io.tenure.host.turn.OutboxAllowance;
 import io.tenure.host.turn.Turn;
 import io.tenure.host.turn.TurnPlan;
+import io.tenure.payload.StreamCalls;
 import io.tenure.payload.YjsCalls;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
@@ -592,6 +594,21 @@ public sealed interface Work {
                 activation.decisions().stateOf(signal.getTransaction().getAttempt()));
       }
       return Start.answer(reply);
+    }
+  }
+
+  /** An edge asks for more of a response that an effect writes. */
+  record ReadStream() implements Work {
+    @Override
+    public Start prepare(Request request, Activation activation, Turn turn) {
+      OutboxDispatcher outbox = activation.outboxOrNull();
+      boolean isReader =
+          outbox != null
+              && StreamCalls.Credit.in(request.call.getArguments())
+                  .filter(outbox::take)
+                  .isPresent();
+      return Start.answer(
+          isReader ? Replies.ok() : Replies.error(Status.NOT_FOUND, "the stream is over"));
     }
   }
 }

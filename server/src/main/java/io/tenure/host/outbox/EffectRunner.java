@@ -3,6 +3,7 @@ package io.tenure.host.outbox;
 import com.google.protobuf.ByteString;
 import io.tenure.host.turn.Cancellations;
 import io.tenure.host.turn.OutboxAllowance;
+import io.tenure.payload.StreamCalls.Sequel;
 import io.tenure.runtime.CodeGate;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
@@ -25,7 +26,9 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 
 /**
  * Runs one object's effects, oldest first and several at a time. Nothing about a run is stored but
@@ -180,7 +183,16 @@ final class EffectRunner {
       this.stage = Math.clamp(item.getStage(), 0, OutboxAllowance.LAST_STAGE);
     }
 
+    /** If the effect writes a response. */
+    void withStream(Consumer<ResponseStream> action) {
+      ResponseStream stream = outbox.streamOf(item);
+      if (stream != null) {
+        action.accept(stream);
+      }
+    }
+
     void queue() {
+      withStream(ResponseStream::breakIfBegun);
       outbox.payloads.idle(item);
       waiting.computeIfAbsent(stage, _ -> new PriorityQueue<>(1, OLDEST_FIRST)).add(this);
     }
@@ -214,6 +226,7 @@ final class EffectRunner {
     }
 
     void runAgainWithRoomFor(int resultBytes) {
+      withStream(ResponseStream::breakIfBegun);
       outbox.payloads.idle(item);
       backoff.pauseBefore(() -> queueOnceThereIsRoomFor(resultBytes));
     }
@@ -240,6 +253,9 @@ final class EffectRunner {
 
     /** Its events go first. */
     void report(CallAnswer answer, int resultBytes) {
+      if (!(answer instanceof CallAnswer.Returned)) {
+        withStream(stream -> stream.finish(Sequel.BREAK));
+      }
       results.add(stage, resultBytes);
       completion = new Completion(outbox, item, answer, _ -> {});
       outbox.afterBookkeeping(
@@ -247,6 +263,7 @@ final class EffectRunner {
     }
 
     private void reported(int resultBytes) {
+      withStream(stream -> stream.finish(isCancelled ? Sequel.BREAK : Sequel.END));
       results.add(stage, -resultBytes);
       outbox.forget(item);
       unfinished.remove(item.getId().getNumber());
@@ -360,6 +377,24 @@ final class EffectRunner {
       }
       eventBudget.acquire(costOf(json));
       outbox.context.loop().execute(() -> emitted(json));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> write(ByteString bytes) {
+      var answer = new CompletableFuture<Boolean>();
+      outbox.context.loop().execute(() -> written(bytes, answer));
+      return answer;
+    }
+
+    private void written(ByteString bytes, CompletableFuture<Boolean> answer) {
+      ResponseStream stream = outbox.streamOf(pending.item);
+      if (isOver) {
+        answer.cancel(false);
+      } else if (stream == null) {
+        answer.complete(false);
+      } else {
+        stream.write(bytes, answer);
+      }
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.tenure.host.turn.Turn;
 import io.tenure.host.turn.TurnPlan;
 import io.tenure.legacy.ParkedLetters;
 import io.tenure.loop.BackgroundWindow;
+import io.tenure.payload.StreamCalls;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.wire.Call;
@@ -68,6 +69,10 @@ public final class OutboxDispatcher {
   private final EffectRunner effects;
   private final ItemWindows itemWindows;
   private final Map<String, Channel> channels = new HashMap<>();
+
+  /** By the keys of their effects. */
+  private final Map<String, ResponseStream> streams = new HashMap<>(0);
+
   private final Set<Channel> withConfirmed = new LinkedHashSet<>();
   private final ArrayDeque<Channel> awaitingRound = new ArrayDeque<>(1);
   private final List<Runnable> awaitingBookkeeping = new ArrayList<>(0);
@@ -90,6 +95,7 @@ public final class OutboxDispatcher {
   private int heldItems;
   private int heldEffects;
   private int heldBytes;
+  private int streamBytes;
   private double fill;
   private long wakeMillis;
   private long progressNanos;
@@ -116,6 +122,20 @@ public final class OutboxDispatcher {
     for (Outgoing item : turn.posted()) {
       append(turn, OutboxRows.rowFor(item, turn.stage(), type, sentMillis));
     }
+    for (String effectKey : turn.streamedEffects()) {
+      streams.put(effectKey, new ResponseStream(this));
+    }
+  }
+
+  /** Returns false if the response is not to be had, or has another reader. */
+  public boolean take(StreamCalls.Credit credit) {
+    ResponseStream stream = streams.get(credit.effectKey());
+    return stream != null && stream.take(credit);
+  }
+
+  /** Null unless this effect writes a response that somebody may read. */
+  ResponseStream streamOf(OutboxItem effect) {
+    return streams.isEmpty() ? null : streams.get(effect.getEffectKey());
   }
 
   /**
@@ -166,7 +186,7 @@ public final class OutboxDispatcher {
 
   /** Roughly how much memory it takes. */
   public int bytes() {
-    return heldBytes + (int) payloads.bytes();
+    return heldBytes + (int) payloads.bytes() + streamBytes;
   }
 
   /**
@@ -174,7 +194,9 @@ public final class OutboxDispatcher {
    * host then lets the object go, since the shard wakes it again for the next attempt.
    */
   public boolean onlyWaitsForReceivers() {
-    return heldEffects == 0 && context.nanoTime() - progressNanos > TICK.toNanos();
+    return heldEffects == 0
+        && streams.isEmpty()
+        && context.nanoTime() - progressNanos > TICK.toNanos();
   }
 
   /** Whether no item has come or gone for so long that the items may be waiting for each other. */
@@ -185,6 +207,7 @@ public final class OutboxDispatcher {
   /** The activation has ended. */
   public void close() {
     effects.stopAll();
+    streams.values().forEach(ResponseStream::abandon);
     payloads.close();
     messaging.pendingItems -= heldItems;
     messaging.pendingItemBytes -= heldBytes;
@@ -350,16 +373,27 @@ public final class OutboxDispatcher {
       return;
     }
     readOn();
-    if (heldItems == 0 && !isBookkeepingRequested) {
+    tickStreams();
+    if (heldItems == 0 && !isBookkeepingRequested && streams.isEmpty()) {
       activation.outboxEmptied();
       return;
     }
-    if (needsNewWake()) {
+    if (needsNewWake() && (heldItems > 0 || streams.isEmpty())) {
       requestBookkeeping();
     }
     effects.tick();
     deadLetters.tick();
     context.loop().after(TICK.toNanos(), this::tick);
+  }
+
+  private void tickStreams() {
+    long bytes = 0;
+    for (ResponseStream stream : streams.values()) {
+      stream.tick();
+      bytes += stream.bytes();
+    }
+    streams.values().removeIf(ResponseStream::isOver);
+    streamBytes = (int) Math.min(bytes, Integer.MAX_VALUE / 2);
   }
 
   /** Whether the wake-up is near, or was set by a clock that is ahead. */

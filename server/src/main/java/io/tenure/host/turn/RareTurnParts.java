@@ -25,6 +25,7 @@ final class RareTurnParts {
   boolean isAdmittingRawSocket;
   List<Outgoing> posted = List.of();
   long postedBytes;
+  Set<String> streamedEffects = Set.of();
   OutboxAllowance outboxAllowance = OutboxAllowance.NEW_WORK;
   boolean isOutboxAtStandstill;
 

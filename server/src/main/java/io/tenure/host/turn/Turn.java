@@ -472,6 +472,27 @@ public final class Turn implements TurnState {
     return rare.outboxAllowance.stage();
   }
 
+  @Override
+  public boolean streamEffect(String key) {
+    if (rare.posted.stream()
+        .noneMatch(it -> it instanceof Outgoing.Effect e && e.key().equals(key))) {
+      return false;
+    }
+    // The first piece then needs no commit of its own.
+    if (context != null && !hasSentToSockets()) {
+      put(StateKeys.HAS_SENT_TO_SOCKETS, ByteString.EMPTY);
+    }
+    rare().streamedEffects =
+        rare.streamedEffects.isEmpty() ? new LinkedHashSet<>() : rare.streamedEffects;
+    rare.streamedEffects.add(key);
+    return true;
+  }
+
+  /** The keys of the effects that it has started, and that are to write responses. */
+  public Set<String> streamedEffects() {
+    return rare.streamedEffects;
+  }
+
   public List<Outgoing> posted() {
     return rare.posted;
   }

@@ -42,6 +42,8 @@ final class WebBinding {
         WebAnswer.newBuilder()
             .setStatus(response.status())
             .setBody(UnsafeByteOperations.unsafeWrap(response.body()));
+    response.streamedEffect().ifPresent(answer::setStreamedEffect);
+    response.eventsAfter().ifPresent(answer::setEventsAfter);
     TurnThread.noteOutput(answer.getBody().size());
     response
         .headers()

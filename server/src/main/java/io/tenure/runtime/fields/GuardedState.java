@@ -357,6 +357,15 @@ public final class GuardedState implements TurnState {
     }
   }
 
+  @Override
+  public boolean streamEffect(String key) {
+    try {
+      return state.streamEffect(key);
+    } catch (Error e) {
+      throw remember(e);
+    }
+  }
+
   /** Returns whether the effect was unfinished, and not yet cancelled. */
   public boolean cancelEffect(String key) {
     admitWrite(0);

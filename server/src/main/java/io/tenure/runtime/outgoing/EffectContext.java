@@ -51,6 +51,11 @@ final class EffectContext implements Effect.Context {
   }
 
   @Override
+  public boolean write(byte[] bytes) throws InterruptedException {
+    return EffectSteps.await(run.progress().write(ByteString.copyFrom(bytes)));
+  }
+
+  @Override
   public <T> T step(String name, Class<T> type, Callable<T> work) throws Exception {
     return stepOfType(name, type, work);
   }

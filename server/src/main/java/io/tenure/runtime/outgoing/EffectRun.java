@@ -1,6 +1,7 @@
 package io.tenure.runtime.outgoing;
 
 import com.google.protobuf.ByteString;
+import java.util.concurrent.CompletableFuture;
 
 /** One attempt at an effect, with what its host provides. The object is "type/name". */
 public record EffectRun(String object, Outgoing.Effect effect, long epoch, Progress progress) {
@@ -10,6 +11,14 @@ public record EffectRun(String object, Outgoing.Effect effect, long epoch, Progr
   /** Takes an effect's events and steps, on the effect's thread. */
   public interface Progress {
     void emit(ByteString json) throws InterruptedException;
+
+    /**
+     * Adds to the response that the effect writes. The answer comes once there is room for more,
+     * and says whether anybody may still read it. It is cancelled if the run has been stopped.
+     */
+    default CompletableFuture<Boolean> write(ByteString bytes) {
+      return CompletableFuture.completedFuture(false);
+    }
 
     default EffectSteps steps() {
       throw new UnsupportedOperationException("this run has no object that could keep its steps");

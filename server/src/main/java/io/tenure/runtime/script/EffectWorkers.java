@@ -116,6 +116,12 @@ final class EffectWorkers {
         EffectSteps.await(run.progress().steps().find(name)).ifPresent(answer::add);
         attempt.send(answer);
       }
+      case "write" -> {
+        var _ =
+            run.progress()
+                .write(in.decoded())
+                .thenAccept(isRead -> attempt.send(attempt.frame("written").add(isRead)));
+      }
       case "saveStep" -> saveStep(in.text(), in.utf8(), attempt, run);
       case "print" -> System.out.print(in.text());
       case "returned" -> {

@@ -217,6 +217,7 @@ final class ScriptRun {
       case "send" -> ScriptCalls.of(object).send(in);
       case "call" -> ScriptCalls.of(object).call(in, answer);
       case "startEffect" -> answer.add(startEffect(in.text(), in.utf8()));
+      case "streamEffect" -> object.streamEffect(in.text());
       case "cancelEffect" -> answer.add(object.cancelEffect(in.text()));
       case "randomId" -> answer.add(object.randomId());
       case "sql" -> ScriptSql.run(object.sql(), in, answer, this::prepareToCopy);

@@ -43,6 +43,12 @@ final class ScriptWeb {
       answer.addHeadersBuilder().setName(headers.get(i)).setValue(value);
     }
     answer.setBody(response.decoded());
+    if (response.hasMore()) {
+      var _ =
+          response.text().equals("effect")
+              ? answer.setStreamedEffect(response.text())
+              : answer.setEventsAfter(response.number());
+    }
     Optional<String> mistake = WebCalls.mistakeIn(answer.build());
     if (mistake.isPresent()) {
       throw ScriptRun.withoutTrace(new Violation(mistake.get()));
