@@ -26,4 +26,4 @@ On three cores that also ran the cluster, from the TypeScript client, in one run
 
 ## What is left
 
-A response is not streamed. A public write is recorded under its key even if the handler answers 401, because a delayed copy must not apply later. So a stranger can cause writes, and can spoil another stranger's key if it can guess that.
+Responses [can now be streamed](streamed-responses.md). A public write is recorded under its key even if the handler answers 401, because a delayed copy must not apply later. So a stranger can cause writes, and can spoil another stranger's key if it can guess that.
