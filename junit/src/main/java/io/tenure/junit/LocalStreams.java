@@ -6,11 +6,11 @@ import io.tenure.payload.ServerSentEvents.Id;
 import io.tenure.payload.StreamCalls;
 import io.tenure.payload.StreamCalls.Piece;
 import io.tenure.payload.StreamCalls.Sequel;
-import io.tenure.wire.Call;
-import io.tenure.wire.SocketIds;
 import io.tenure.payload.WebAnswer;
 import io.tenure.payload.WebCall;
 import io.tenure.payload.WebHeader;
+import io.tenure.wire.Call;
+import io.tenure.wire.SocketIds;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -32,7 +32,8 @@ class StreamsTest {
     protected WebResponse onRequest(WebRequest request) {
       return switch (request.path()) {
         case "/say" ->
-            streamOf(startEffect(new Say(request.text())), "text/plain").withHeader("x-voice", "low");
+            streamOf(startEffect(new Say(request.text())), "text/plain")
+                .withHeader("x-voice", "low");
         case "/events" -> WebResponse.events(1);
         default -> streamOf("no such key", "text/plain");
       };

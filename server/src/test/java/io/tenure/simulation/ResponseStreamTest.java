@@ -87,7 +87,8 @@ class ResponseStreamTest {
           return method.invoke(type, arguments);
         };
     Object played =
-        Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ObjectType.class}, handler);
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {ObjectType.class}, handler);
     bench.cluster.otherTypes = _ -> Optional.of((ObjectType) played);
     bench.cluster.effectThreads =
         task -> {
@@ -211,7 +212,8 @@ class ResponseStreamTest {
 
   private Code credit(RoomMember reader, long upToOffset) {
     List<Result> results = new ArrayList<>();
-    var credit = new StreamCalls.Credit(key, HexFormat.fromHexDigitsToLong(reader.id()), upToOffset);
+    var credit =
+        new StreamCalls.Credit(key, HexFormat.fromHexDigitsToLong(reader.id()), upToOffset);
     reader.call(StreamCalls.READ, credit.encode(), "", results::add);
     world.runFor(1000);
     return results.getFirst().code();
