@@ -2,7 +2,7 @@ package io.tenure.junit;
 
 import com.google.protobuf.ByteString;
 import io.tenure.payload.ServerSentEvents;
-import io.tenure.payload.ServerSentEvents.Id;
+import io.tenure.payload.ServerSentEvents.EventId;
 import io.tenure.payload.StreamCalls;
 import io.tenure.payload.StreamCalls.Piece;
 import io.tenure.payload.StreamCalls.Sequel;
@@ -24,17 +24,17 @@ record LocalStreams(TenureExtension test, LocalClient client, String object) {
 
   /** The stream has no end, so this is what it has at once. */
   private ByteString eventsAfter(long number, WebCall request) {
-    Id after =
+    EventId after =
         request.getHeadersList().stream()
             .filter(header -> header.getName().equals("last-event-id"))
             .map(WebHeader::getValue)
-            .flatMap(id -> Id.in(id).stream())
+            .flatMap(id -> EventId.in(id).stream())
             .findFirst()
-            .orElse(Id.of(number, 0));
+            .orElse(EventId.of(number, 0));
     List<ByteString> parts = new ArrayList<>(List.of(ServerSentEvents.start(after)));
     List<ByteString> events = client.events();
     for (long seq = after.number() + 1; seq <= events.size(); seq++) {
-      parts.add(ServerSentEvents.event(Id.of(seq, 0), events.get((int) seq - 1)));
+      parts.add(ServerSentEvents.event(EventId.of(seq, 0), events.get((int) seq - 1)));
     }
     return ByteString.copyFrom(parts);
   }

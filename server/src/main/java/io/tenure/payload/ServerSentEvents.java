@@ -16,13 +16,14 @@ public final class ServerSentEvents {
   private static final Pattern ID = Pattern.compile("(\\d{1,18})(?:@(\\d{1,18}))?");
 
   /** An event's number. Once the cluster has been restored, its generation follows. */
-  public record Id(long number, OptionalLong generation) {
-    public static Id of(long number, long generation) {
-      return new Id(number, generation == 0 ? OptionalLong.empty() : OptionalLong.of(generation));
+  public record EventId(long number, OptionalLong generation) {
+    public static EventId of(long number, long generation) {
+      return new EventId(
+          number, generation == 0 ? OptionalLong.empty() : OptionalLong.of(generation));
     }
 
     /** Empty if it is none of ours. */
-    public static Optional<Id> in(String lastEventId) {
+    public static Optional<EventId> in(String lastEventId) {
       Matcher id = ID.matcher(lastEventId);
       return id.matches()
           ? Optional.of(
@@ -40,11 +41,11 @@ public final class ServerSentEvents {
   private ServerSentEvents() {}
 
   /** It has no event, but lets a client that is cut off before the first resume from here. */
-  public static ByteString start(Id after) {
+  public static ByteString start(EventId after) {
     return ByteString.copyFromUtf8(after.line() + "\n");
   }
 
-  public static ByteString event(Id id, ByteString json) {
+  public static ByteString event(EventId id, ByteString json) {
     // JSON has line breaks only as white space, but here one would end the data.
     byte[] data = json.toByteArray();
     for (int i = 0; i < data.length; i++) {
@@ -56,7 +57,7 @@ public final class ServerSentEvents {
   }
 
   /** The events up to this one are no longer kept. */
-  public static ByteString reset(Id id) {
+  public static ByteString reset(EventId id) {
     return ByteString.copyFromUtf8(id.line() + "event: reset\ndata: " + id.number + "\n\n");
   }
 }

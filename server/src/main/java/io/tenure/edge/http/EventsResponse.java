@@ -4,7 +4,7 @@ import io.tenure.edge.Event;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
 import io.tenure.payload.ServerSentEvents;
-import io.tenure.payload.ServerSentEvents.Id;
+import io.tenure.payload.ServerSentEvents.EventId;
 
 /**
  * A response whose body is the object's events. It gets them as a socket does, and so stays open
@@ -12,7 +12,7 @@ import io.tenure.payload.ServerSentEvents.Id;
  */
 final class EventsResponse extends StreamedResponse {
   private final Lane edge;
-  private final Id after;
+  private final EventId after;
   private final SocketSession session;
   private boolean wasBehind;
 
@@ -21,7 +21,7 @@ final class EventsResponse extends StreamedResponse {
       EncodedResponse head,
       boolean isHttp10,
       Lane edge,
-      Id after,
+      EventId after,
       SocketSession session) {
     super(client, head, isHttp10);
     this.edge = edge;
@@ -45,14 +45,14 @@ final class EventsResponse extends StreamedResponse {
   @Override
   public void event(Event event) {
     if (!hasLeft()) {
-      write(ServerSentEvents.event(Id.of(event.number, edge.generation()), event.json));
+      write(ServerSentEvents.event(EventId.of(event.number, edge.generation()), event.json));
       wasBehind |= !isReady();
     }
   }
 
   @Override
   public void reset(long number) {
-    write(ServerSentEvents.reset(Id.of(number, edge.generation())));
+    write(ServerSentEvents.reset(EventId.of(number, edge.generation())));
   }
 
   @Override

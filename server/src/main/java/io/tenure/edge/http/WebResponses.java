@@ -7,7 +7,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tenure.edge.Code;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
-import io.tenure.payload.ServerSentEvents.Id;
+import io.tenure.payload.ServerSentEvents.EventId;
 import io.tenure.payload.WebAnswer;
 import io.tenure.payload.WebCalls;
 import io.tenure.payload.WebHeader;
@@ -87,13 +87,14 @@ record WebResponses(
     } else {
       sendEvents(
           response,
-          Id.in(lastEventId).orElse(Id.of(answer.getEventsAfter(), edge.generation())),
+          EventId.in(lastEventId).orElse(EventId.of(answer.getEventsAfter(), edge.generation())),
           result,
           access);
     }
   }
 
-  private void sendEvents(EncodedResponse head, Id after, Result result, AccessControl access) {
+  private void sendEvents(
+      EncodedResponse head, EventId after, Result result, AccessControl access) {
     try {
       SocketSession session =
           access.sessionFor(token, caller, object, client.channel(), client.routes.crypto);

@@ -94,10 +94,10 @@ class StreamsTest {
   void theClientSpeaksHttp10_itGetsTheBodyWithoutChunks() throws IOException {
     URI edge = cluster.edge("b").url();
     try (var socket = new Socket(edge.getHost(), edge.getPort())) {
-      String request = "POST %s HTTP/1.0\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n";
-      socket
-          .getOutputStream()
-          .write(request.formatted(pathOf("/print?lines=2&width=3")).getBytes(US_ASCII));
+      String request =
+          "POST %s HTTP/1.0\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n"
+              .formatted(pathOf("/print?lines=2&width=3"));
+      socket.getOutputStream().write(request.getBytes(US_ASCII));
 
       assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII))
           .endsWith("\r\n\r\n0.\n1.\n");
