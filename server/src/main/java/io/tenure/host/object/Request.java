@@ -9,6 +9,7 @@ import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.turn.OutboxAllowance;
 import io.tenure.host.usage.CallTrace;
 import io.tenure.host.usage.MethodMeters;
+import io.tenure.payload.StreamCalls;
 import io.tenure.payload.WebCalls;
 import io.tenure.payload.YjsCalls;
 import io.tenure.runtime.Arguments;
@@ -191,7 +192,10 @@ public final class Request extends CallingRequest {
 
   /** For {@link Response#touch}. */
   int touch() {
-    return (int) (arrivedNanos + call.getId()) + call.body().size();
+    return (int) (arrivedNanos + call.getId())
+        + call.recordBytes()
+        + (meters == null ? 0 : 1)
+        + (calls() == null ? 0 : 1);
   }
 
   /** If not null, no code runs, and this is the answer unless the key has one already. */
@@ -426,6 +430,8 @@ public final class Request extends CallingRequest {
   }
 
   private static boolean isBuiltInRead(String method) {
-    return method.equals(WebCalls.READ) || YjsCalls.READS.contains(method);
+    return method.equals(WebCalls.READ)
+        || method.equals(StreamCalls.READ)
+        || YjsCalls.READS.contains(method);
   }
 }
