@@ -19,6 +19,6 @@ Neither is a deadlock. No fix has been tried. Clients' requests are served in th
 
 ## Tests
 
-`BankStormTest.withoutAnyFault_noCallTimesOut_expectedToFail` asserts that exactly two transfers, `t20` and `t22`, break the rule in seed 1355, which passes every other check. That trace has not been read.
-The test first used seed 1355, which stopped breaking the rule when the new data path changed the timing. Seed 540 was then the first calm seed from 5 on that broke it. It stopped doing so once [a method that has timed out let others pass](../late-hosts.md), and 1355 was again the first. Any change of timing may call for another such search.
+`BankStormTest.withoutAnyFault_noCallTimesOut_expectedToFail` plays calm seeds until one breaks the rule, and demands every other check of each. It used to name one seed and its transfers.
+The test first used seed 1355, which stopped breaking the rule when the new data path changed the timing. Seed 540 was then the first calm seed from 5 on that broke it. It stopped doing so once [a method that has timed out let others pass](../late-hosts.md), and 1355 was again the first. An hour later other transfers timed out in it, so the test now makes that search itself.
 Seed 1115 breaks it at 56c454a7, but no longer with the changes up to 0ee33212. Those were not aimed at this bug, and have probably only shifted its timing.

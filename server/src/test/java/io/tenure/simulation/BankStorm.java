@@ -14,6 +14,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import tools.jackson.databind.JsonNode;
 
@@ -84,16 +85,32 @@ public final class BankStorm {
    * rule that was broken.
    */
   public static Map<String, Integer> run(long seed) {
-    return runExpectingTimeouts(seed, List.of());
+    return checked(
+        new BankStorm(seed),
+        seed,
+        storm -> {
+          Map<String, Integer> counts = storm.play();
+          storm.demandNoTimeouts();
+          return counts;
+        });
   }
 
-  /** As {@link #run}, but exactly these transfers must time out without any fault. */
-  static Map<String, Integer> runExpectingTimeouts(long seed, List<String> expected) {
-    var storm = new BankStorm(seed);
+  /** Whether the seed has no fault, and yet a transfer times out. All other rules are demanded. */
+  static boolean timesOutWithoutFault(long seed) {
+    var calm = new BankStorm(seed);
+    return calm.kind == Kind.CALM
+        && checked(
+            calm,
+            seed,
+            storm -> {
+              var _ = storm.play();
+              return !storm.timeouts.unexplained().isEmpty();
+            });
+  }
+
+  private static <T> T checked(BankStorm storm, long seed, Function<BankStorm, T> play) {
     try {
-      Map<String, Integer> counts = storm.play();
-      storm.demandTimeouts(expected);
-      return counts;
+      return play.apply(storm);
     } catch (AssertionError | RuntimeException failure) {
       String diary = String.join("\n", storm.world.diary);
       throw new AssertionError(
@@ -231,11 +248,10 @@ public final class BankStorm {
     return counts;
   }
 
-  private void demandTimeouts(List<String> expected) {
-    if (kind == Kind.CALM && !timeouts.unexplained().equals(expected)) {
+  private void demandNoTimeouts() {
+    if (kind == Kind.CALM && !timeouts.unexplained().isEmpty()) {
       throw new AssertionError(
-          "timeout: %s timed out without any fault, and %s were expected to"
-              .formatted(timeouts.unexplained(), expected));
+          "timeout: %s timed out without any fault".formatted(timeouts.unexplained()));
     }
   }
 
