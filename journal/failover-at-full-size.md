@@ -56,6 +56,19 @@ By its profile, about a third of its time went to Netty's pipelines and codecs, 
 **A host's starts overtook everything.** It started 128 inherited objects "in each pass", by a timer. But a timer also fires between the parts of a row of turns, so the row grew without bound, and the mailbox gives up only 256 messages for each row. The host's calls then waited 0.7 s.
 Now the next 32 start in a task behind that row. Each answer of a shard also went to all of a host's loops, and was weighed by reflection for each, which took 5% of their time.
 
+### Beside 02eea3b8
+
+These are three runs each in turn of the benchmark's full command, under one generator. Other tenants disturbed all six. The cores waited for the hypervisor for under 1% of their time only in the last.
+
+| | 02eea3b8 | 5d2cd658 |
+|---|---|---|
+| Seconds that the cores waited for the hypervisor | 554; 79; 356 | 192; 337; 24 |
+| The last object back, s | 21.4; 11.8; 22.7 | 10.3; 10.7; 8.0 |
+| The others' p99, s | 23.2; 10.4; 19.3 | 1.9; 3.3; 0.68 |
+| Success, % | 95.5; 100; 97.7 | 100; 100; 100 |
+
+So the 5 s are missed, the 1 s is met only on a quiet machine, and a few stolen cores still break the 10 s.
+
 ## What failed
 
 | Tried, in one run each | The last back, s | The others' p99, s |
@@ -71,6 +84,8 @@ Now the next 32 start in a task behind that row. Each answer of a shard also wen
 So [the lower priority](compiling-beside-calls.md) is gone. We did not time that change by itself.
 
 **A rehearsal cannot spare the compiling.** One survivor with all roles fell out of compiled code at 165 places in seven seconds. They are spread over Raft, the edge, the host, protobuf, Netty and the JDK's collections, and each throws away whatever had inlined it.
+
+Five more runs were too disturbed to compare. One timed out, and the others took 9 to 17 s. Among them was the only run with five loops and twelve compilers, so those two changes were not timed apart.
 
 ## What stands in the way
 

@@ -110,6 +110,24 @@ Three runs of a minute each. `000b76d` had no admission control; its third run d
 
 In the last, other objects' p99 was 17 to 85 ms above the floor. Before rests, holding each refusal back for 500 ms beat 250 ms, and none.
 
+## On the new data path
+
+This is `flood` at five times its capacity for 25 s, with three nodes on three cores of a busy machine. Each column is one run. The ramps' capacities scatter, so compare the writes a second.
+
+| A lane's ration of refused calls, a second | 200,000, as it is | The same | 25,000 |
+|---|--:|--:|--:|
+| Capacity, writes/s | 88,800 | 78,500 | 55,800 |
+| Goodput, writes/s | 49,000 | 42,400 | 56,900 |
+| &emsp;% of that capacity | 55 | 54 | 102 |
+| Refusals a second | 230,000 | 227,000 | 62,000 |
+| A refusal's wait, p50 and longest, s | 0.7; 2.9 | 0.8; 2.4 | 2.6; 5.9 |
+| Bystanders' writes that succeeded, % | 98 | 98 | 94 |
+| Normal again after, s | 5 | 4 | 3 |
+
+**The target of 85% is missed, because refusals take about a third of the cores.** By the missing goodput, each costs about 4.5 µs. Another tenth of the capacity goes to retries whose clients have given up, which an edge cannot know, since each has a new key.
+
+A smaller ration buys goodput with slow refusals and worse luck for bystanders, and is 64 to 73% of the other runs' capacities. We did not adopt it. The better way is probably to refuse a socket's waiting calls in one write, and to read them past the pipeline. Twice the capacity was not run.
+
 ## Wrong guesses
 
 - *An object's pace is what it served lately.* One wait for a leader made it look hopelessly slow, and a light load was refused. It now
