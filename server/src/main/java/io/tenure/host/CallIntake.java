@@ -28,7 +28,6 @@ import io.tenure.wire.Call;
 import io.tenure.wire.Methods;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -80,16 +79,16 @@ final class CallIntake {
     invitations.tick();
   }
 
-  /** Takes the first so many. If the process is frozen among them, the rest only expire sooner. */
-  void takeAll(Address edge, Call[] calls, int count) {
-    if (count == 0) {
-      return;
-    }
-    Activation[] found =
-        prefetcher.find(count == calls.length ? calls : Arrays.copyOf(calls, count));
+  /**
+   * Each comes from the edge with its index. If the process is frozen among them, the rest only
+   * expire sooner.
+   */
+  void takeAll(Address[] edges, Call[] calls) {
+    Activation[] found = prefetcher.find(calls);
     long wallMillis = context.loop().wallMillis();
     long nowNanos = context.nanoTime();
-    for (int i = 0; i < count; i++) {
+    for (int i = 0; i < calls.length; i++) {
+      Address edge = edges[i];
       Call call = calls[i];
       Reply.Builder refusal = CallCheck.refusalOf(call, context.layout());
       if (refusal != null) {

@@ -13,7 +13,6 @@ import io.tenure.host.object.Activation;
 import io.tenure.host.object.CallCheck;
 import io.tenure.host.object.DeploymentFence;
 import io.tenure.host.object.HostContext;
-import io.tenure.host.object.Prefetcher;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.shard.ShardClient;
 import io.tenure.host.state.MemoryBudget;
@@ -76,6 +75,7 @@ public final class Host implements Receiver {
   private final HostContext shared;
   final HostAdmission admission;
   private final CallIntake intake;
+  private final Arrivals arrivals;
   private final WakeUps wakeUps;
   private final Map<Integer, ShardClient> residences = new TreeMap<>();
 
@@ -133,6 +133,7 @@ public final class Host implements Receiver {
             fence);
     this.intake = new CallIntake(shared, residences, this::residenceOf, this::release);
     this.admission = intake.admission;
+    this.arrivals = new Arrivals(intake::takeAll);
     this.wakeUps = new WakeUps(shared, this::residenceOf);
     Gauge.builder("tenure.host.activations", () -> activationCount).register(context.meters());
     context.loop().every(TICK, this::tick);
@@ -282,8 +283,16 @@ public final class Host implements Receiver {
 
   @Override
   public void receive(Address from, Message message) {
+    if (message instanceof Call call) {
+      arrivals.add(from, call);
+    } else {
+      arrivals.passOn();
+      receiveOther(from, message);
+    }
+  }
+
+  private void receiveOther(Address from, Message message) {
     switch (message) {
-      case Call call -> intake.takeAll(from, new Call[] {call}, 1);
       case BatchResult result -> {
         shared.fence().heard(result);
         residenceOf(result.getShard()).receive(result);
@@ -320,22 +329,8 @@ public final class Host implements Receiver {
 
   /** Calls that follow each other are taken together. */
   @Override
-  public void receiveAll(Address from, List<Message> messages) {
-    var calls = new Call[Math.min(messages.size(), Prefetcher.MOST_TOGETHER)];
-    int count = 0;
-    for (int i = 0; i < messages.size(); i++) {
-      Message message = messages.get(i);
-      if (message instanceof Call call) {
-        calls[count++] = call;
-      }
-      if (!(message instanceof Call) || count == calls.length || i == messages.size() - 1) {
-        intake.takeAll(from, calls, count);
-        count = 0;
-      }
-      if (!(message instanceof Call)) {
-        receive(from, message);
-      }
-    }
+  public void receiveTogether(Runnable delivery) {
+    arrivals.gatherDuring(delivery);
   }
 
   private void heardOf(Address from, Leader leader) {
@@ -357,6 +352,7 @@ public final class Host implements Receiver {
 
   @Override
   public void linkLost(String node) {
+    arrivals.passOn();
     shared.asker().linkLost(node);
     shared.subscriptions().endAllOf(node);
     admission.linkLost(node);

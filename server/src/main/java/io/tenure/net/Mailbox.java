@@ -41,6 +41,7 @@ public final class Mailbox implements Receiver {
   private final Drain urgentDrain;
   private final Receiver receiver;
   private final Queue<Letter> letters = new MpscUnboundedArrayQueue<>(256);
+  private final Runnable delivery = () -> deliverSome(letters);
   private final Queue<Letter> urgent = new MpscChunkedArrayQueue<>(256, CAPACITY);
 
   /** The limiter counts a letter as one, and this counts the rest of its messages. */
@@ -159,7 +160,7 @@ public final class Mailbox implements Receiver {
 
   private boolean deliverSome() {
     deliverSome(urgent);
-    deliverSome(letters);
+    receiver.receiveTogether(delivery);
     if (!droppedFrom.isEmpty()) {
       for (String node : List.copyOf(droppedFrom)) {
         droppedFrom.remove(node);

@@ -18,6 +18,14 @@ public interface Receiver {
     }
   }
 
+  /**
+   * Runs a task that hands this receiver several messages, from any senders. The receiver may put
+   * off its work for them until the task's end, but keeps their order.
+   */
+  default void receiveTogether(Runnable delivery) {
+    delivery.run();
+  }
+
   /** Messages to or from this node may have been lost. It may or may not be reachable now. */
   default void linkLost(String node) {}
 }

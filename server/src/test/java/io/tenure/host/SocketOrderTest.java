@@ -1,6 +1,7 @@
 package io.tenure.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import io.tenure.api.Cell;
@@ -16,10 +17,13 @@ import io.tenure.wire.PresenceReport;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import io.tenure.wire.Subscribe;
+import io.tenure.wire.Unsubscribe;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SocketOrderTest {
   private static final long SUBSCRIPTION = 100;
@@ -71,14 +75,38 @@ class SocketOrderTest {
         .containsExactly(Status.EXPIRED, Status.NOT_HERE, Status.NOT_HERE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSubscriptionEndsBetweenTwoCallsOfOneDelivery_onlyTheFirstRuns(boolean losesLink) {
+    host.types = Application.of(Hall.class)::type;
+    host.take(call(SUBSCRIPTION).setSubscribe(Subscribe.getDefaultInstance()).build());
+    loop.runFor(2000);
+    replies.clear();
+
+    if (losesLink) {
+      host.takeAroundLostLink(addition(1, 9000), addition(2, 9000));
+    } else {
+      var end = Unsubscribe.newBuilder().setSubscription(SUBSCRIPTION).build();
+      host.takeBunch(List.of(addition(1, 9000), end, addition(2, 9000)));
+    }
+    loop.runFor(1000);
+
+    assertThat(replies)
+        .extracting(Reply::getId, Reply::getStatus)
+        .containsExactlyInAnyOrder(tuple(1L, Status.OK), tuple(2L, Status.NOT_HERE));
+  }
+
   private void add(long number, int timeLeftMillis) {
-    host.take(
-        call(number)
-            .setMethod("add")
-            .setArguments(ByteString.copyFromUtf8("{}"))
-            .setOrder(Order.newBuilder().setSubscription(SUBSCRIPTION).setNumber(number))
-            .setTimeLeftMillis(timeLeftMillis)
-            .build());
+    host.take(addition(number, timeLeftMillis));
+  }
+
+  private static Call addition(long number, int timeLeftMillis) {
+    return call(number)
+        .setMethod("add")
+        .setArguments(ByteString.copyFromUtf8("{}"))
+        .setOrder(Order.newBuilder().setSubscription(SUBSCRIPTION).setNumber(number))
+        .setTimeLeftMillis(timeLeftMillis)
+        .build();
   }
 
   private static Call.Builder call(long id) {

@@ -174,8 +174,18 @@ public final class StubbedHost {
     host.admission.send(EDGE, call, Reply.newBuilder().setStatus(Status.INTERRUPTED));
   }
 
-  void takeBunch(List<Message> calls) {
-    host.receiveAll(EDGE, calls);
+  void takeBunch(List<Message> messages) {
+    host.receiveTogether(() -> host.receiveAll(EDGE, messages));
+  }
+
+  /** The edge's link is lost between two calls of one delivery. */
+  void takeAroundLostLink(Call before, Call after) {
+    host.receiveTogether(
+        () -> {
+          host.receive(EDGE, before);
+          host.linkLost(EDGE.node());
+          host.receive(EDGE, after);
+        });
   }
 
   public void setNodeIsCatchingUp(boolean isCatchingUp) {
