@@ -11,6 +11,7 @@ import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.wire.Call;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.KeyRecord;
+import io.tenure.wire.LargeMessages;
 import io.tenure.wire.Methods;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonToken;
@@ -73,7 +74,8 @@ public final class Fingerprints {
     Call call = request.call;
     boolean isExact = ExactQuery.namesEveryString(call.getStringArgumentsList());
     long sum = JsonHash.EMPTY_OBJECT;
-    ByteString json = ArgumentText.withoutByteOrderMark(call.getArguments());
+    ByteString json =
+        LargeMessages.inOnePiece(ArgumentText.withoutByteOrderMark(call.getArguments()));
     ReusedParser parser = Arguments.parserOf(json);
     try {
       parser.nextToken();
