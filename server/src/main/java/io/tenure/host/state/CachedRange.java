@@ -94,7 +94,7 @@ public final class CachedRange {
    */
   int touch(int depth) {
     if (depth == 0) {
-      return lastUsedTurn + (int) lastBatch + (slots == NO_SLOTS ? 0 : 1);
+      return lastUsedTurn + (int) lastBatch + (largeValue == null ? 0 : 1);
     } else if (depth == 1) {
       return slots.length + rows.length + from.length + to.length;
     }
