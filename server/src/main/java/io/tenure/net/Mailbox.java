@@ -41,7 +41,6 @@ public final class Mailbox implements Receiver {
   private final Drain urgentDrain;
   private final Receiver receiver;
   private final Queue<Letter> letters = new MpscUnboundedArrayQueue<>(256);
-  private final Runnable delivery = () -> deliverSome(letters);
   private final Queue<Letter> urgent = new MpscChunkedArrayQueue<>(256, CAPACITY);
 
   /** The limiter counts a letter as one, and this counts the rest of its messages. */
@@ -160,7 +159,7 @@ public final class Mailbox implements Receiver {
 
   private boolean deliverSome() {
     deliverSome(urgent);
-    receiver.receiveTogether(delivery);
+    receiver.receiveTogether(() -> deliverSome(letters));
     if (!droppedFrom.isEmpty()) {
       for (String node : List.copyOf(droppedFrom)) {
         droppedFrom.remove(node);
