@@ -75,9 +75,6 @@ public final class CachedRange {
   /** Whether another range may have the same array of rows. */
   private boolean isShared;
 
-  @SuppressWarnings("unused") // Written so that the compiler cannot leave the reads out.
-  private int touched;
-
   CachedRange(byte[] from, byte[] to) {
     this.from = from;
     this.to = to;
@@ -124,7 +121,7 @@ public final class CachedRange {
         sum += all[startOf(index)];
       }
     }
-    touched = sum;
+    keep(sum);
   }
 
   /** The same for all keys, before a search that would wait for one after another. */
@@ -133,7 +130,14 @@ public final class CachedRange {
     for (int slot : slots) {
       sum += rows[(char) slot];
     }
-    touched = sum;
+    keep(sum);
+  }
+
+  /** Keeps the compiler from leaving the reads out, without a field in every range. */
+  private static void keep(int sumOfBytes) {
+    if (sumOfBytes == Integer.MIN_VALUE) {
+      throw new AssertionError("so few bytes cannot have that sum");
+    }
   }
 
   boolean startsAbove(byte[] key) {
