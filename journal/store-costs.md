@@ -78,6 +78,30 @@ A store leads one shard, so that cost is fixed for each store, and does not grow
 
 Shares moved in a level cluster for two reasons, which we found by reading. A shard that is slow serves fewer calls, and so seemed to need more. And a survey read the table as it was at each slice, so while a region filled, a shard that read slowly seemed to have more. It now reads one snapshot.
 
+## At a sixth of the load, and beside etcd
+
+These are three runs each, in turn, on a machine of their own. They are of 19d17197, and so include every other change to the data path.
+
+| `peak --scale 0.1667`, with `--edges 1 --hosts 1` | 02eea3b8 | 19d17197 | Ratio |
+|---|---|---|---|
+| CPU for a request, µs | 437; 426; 402 | 279; 273; 255 | 0.64, against a target of 0.5 |
+| The three stores, cores | 2.16; 2.17; 1.99 | 1.45; 1.47; 1.31 | 0.67 |
+| The hosts | 2.21; 2.15; 2.02 | 1.43; 1.38; 1.33 | 0.65 |
+| The edges | 2.90; 2.79; 2.69 | 1.77; 1.72; 1.61 | 0.61 |
+| Context switches for a request | 4.7; 4.7; 4.9 | 1.8; 1.8; 1.9 | |
+| Packets for a request | 5.8; 5.9; 5.9 | 5.7; 5.6; 5.6 | |
+| Warm write above the floor, p99, ms | 11.5; 10.8; 10.4 | 11.9; 11.3; 11.1 | |
+
+Each run measured 12 s after 32 s of warming up, and the compilers still took 7 to 9 µs of 02eea3b8's and 19 to 25 of ours. All three roles fell alike, and the packets hardly at all. We have no profile of this load.
+
+| Writes a second, on four cores | etcd through gRPC | 19d17197 | Ratio | Target |
+|---|---|---|---|--:|
+| 1,024 clients | 37,189; 37,563; 39,478 | 58,844; 69,454; 52,165 | 1.58; 1.85; 1.32 | 2 |
+| 16 | 6,426; 6,545; 6,960 | 9,677; 11,357; 10,395 | 1.51; 1.74; 1.49 | 1.2 |
+| One | 974; 946; 1,125 | 1,101; 1,304; 1,155 | 1.13; 1.38; 1.03 | 0.9 |
+
+Tenure warmed up for 20 s here, where `bench/peers` usually gives it 40, and the run with 1,024 clients came first. With 40 s, one run on a busy machine gave 74,013 against 33,949. In that same run 16 clients gave only 6,220 against 7,449.
+
 ## What stands in the way
 
 - **Rows.** Applying, sorting and writing take 3.6 µs for a write on one replica in `WriteCosts`, and merging 1.3 to 1.5 more. A request is 1.8 of those, so that is 9 µs before any packet or sync. Only fewer rows, or followers that take the leader's files, would lower it.
