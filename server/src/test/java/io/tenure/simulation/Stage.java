@@ -30,7 +30,10 @@ final class Stage {
   /** The latest call of each method that one object has sent to another. */
   final Map<String, Call> lastCalls = new HashMap<>();
 
-  private final Map<String, SimNode> hosts = new HashMap<>();
+  /** The objects of the commits that only delete decisions. */
+final List<String> tidyingCommits = new ArrayList<>();
+
+private final Map<String, SimNode> hosts = new HashMap<>();
   private final Set<List<Object>> transactionRows = new HashSet<>();
 
   Stage() {
@@ -51,7 +54,11 @@ final class Stage {
 
   private void note(SimNode host, ProtoOperation operation) {
     hosts.put(operation.getObject(), host);
-    for (Entry row : operation.getCommit().getWritesList()) {
+    List<Entry> rows = operation.getCommit().getWritesList();
+    if (!rows.isEmpty() && rows.stream().allMatch(it -> !it.hasValue() && it.getKey().byteAt(0) == StateKeys.DECISION)) {
+      tidyingCommits.add(operation.getObject());
+    }
+    for (Entry row : rows) {
       List<Object> id = List.of(operation.getObject(), row.getKey());
       if (!row.hasValue()) {
         transactionRows.remove(id);

@@ -678,6 +678,7 @@ public final class CallingTurn {
   public void record(Turn saved, Outcome outcome) {
     if (hasPreparedCallees()) {
       TransactionRows.put(saved, decision);
+      activation.decisions().deleteInPassing(saved);
     }
     if (request.isOverAfter(outcome)) {
       earlier.deleteRows(saved);
