@@ -30,10 +30,7 @@ final class Stage {
   /** The latest call of each method that one object has sent to another. */
   final Map<String, Call> lastCalls = new HashMap<>();
 
-  /** The objects of the commits that only delete decisions. */
-final List<String> tidyingCommits = new ArrayList<>();
-
-private final Map<String, SimNode> hosts = new HashMap<>();
+  private final Map<String, SimNode> hosts = new HashMap<>();
   private final Set<List<Object>> transactionRows = new HashSet<>();
 
   Stage() {
@@ -54,11 +51,7 @@ private final Map<String, SimNode> hosts = new HashMap<>();
 
   private void note(SimNode host, ProtoOperation operation) {
     hosts.put(operation.getObject(), host);
-    List<Entry> rows = operation.getCommit().getWritesList();
-    if (!rows.isEmpty() && rows.stream().allMatch(it -> !it.hasValue() && it.getKey().byteAt(0) == StateKeys.DECISION)) {
-      tidyingCommits.add(operation.getObject());
-    }
-    for (Entry row : rows) {
+    for (Entry row : operation.getCommit().getWritesList()) {
       List<Object> id = List.of(operation.getObject(), row.getKey());
       if (!row.hasValue()) {
         transactionRows.remove(id);

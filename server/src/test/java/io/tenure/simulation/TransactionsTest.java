@@ -39,17 +39,6 @@ class TransactionsTest {
   }
 
   @Test
-  void rootIsBusy_itsCommitsDeleteItsEarlierDecisionsInPassing() {
-    for (int i = 0; i < 20; i++) {
-      stage.play("b", add(), call("c", add()));
-    }
-    world.runFor(5000);
-
-    assertThat(stage.totals()).isEqualTo("0 20 20 0");
-    assertThat(stage.tidyingCommits).containsExactly("actor/b");
-  }
-
-  @Test
   void callerCatchesARejection_thatCallsWholeSubtreeIsDropped_andReadsSeeTheRest() {
     String seen =
         stage.play(

@@ -678,7 +678,6 @@ public final class CallingTurn {
   public void record(Turn saved, Outcome outcome) {
     if (hasPreparedCallees()) {
       TransactionRows.put(saved, decision);
-      activation.decisions().deleteInPassing(saved);
     }
     if (request.isOverAfter(outcome)) {
       earlier.deleteRows(saved);

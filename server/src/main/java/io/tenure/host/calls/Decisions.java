@@ -27,12 +27,6 @@ import java.util.Set;
 public final class Decisions {
   private static final long RETRY_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** A row that is no longer needed waits so long for a commit that can delete it in passing. */
-  private static final long LINGER_NANOS = Duration.ofSeconds(1).toNanos();
-
-  /** A commit has room for so many deletions beside all that its turn may write. */
-  private static final int MOST_IN_PASSING = 16;
-
   private final CallingObject root;
 
   /** For each committed attempt, the callees that have yet to confirm it. */
@@ -44,19 +38,12 @@ public final class Decisions {
   /** Null between transactions. */
   private MessageId open;
 
-  /** Whether a timer or a turn is on its way to delete rows. */
-  private boolean isDeletionDue;
-
-  /** Whether a commit has deleted rows in passing since that timer was set. */
-  private boolean hasDeletedInPassing;
-
   public Decisions(CallingObject root) {
     this.root = root;
   }
 
-  /** Whether any decision still has its row. */
-  public boolean hasRows() {
-    return !unconfirmed.isEmpty() || !confirmed.isEmpty();
+  public boolean awaitsConfirmations() {
+    return !unconfirmed.isEmpty();
   }
 
   TransactionId begin() {
@@ -112,31 +99,7 @@ public final class Decisions {
   private void forget(MessageId attempt) {
     unconfirmed.remove(attempt);
     confirmed.add(attempt);
-    if (!isDeletionDue) {
-      isDeletionDue = true;
-      linger();
-    }
-  }
-
-  /** For a turn that is about to commit a decision. A busy root then needs no commit for that. */
-  void deleteInPassing(Turn turn) {
-    if (!confirmed.isEmpty() && confirmed.size() <= MOST_IN_PASSING) {
-      hasDeletedInPassing = true;
-      deleteRows(turn);
-    }
-  }
-
-  private void linger() {
-    hasDeletedInPassing = false;
-    root.tenancy().context().loop().after(LINGER_NANOS, this::endLinger);
-  }
-
-  private void endLinger() {
-    if (confirmed.isEmpty()) {
-      isDeletionDue = false;
-    } else if (hasDeletedInPassing) {
-      linger();
-    } else {
+    if (confirmed.size() == 1) {
       queueDeletion();
     }
   }
@@ -149,11 +112,7 @@ public final class Decisions {
     Call call = Call.newBuilder().setObject(root.object()).setMethod("decisions()").build();
     root.enqueue(
         call,
-        turn -> {
-          deleteRows(turn);
-          isDeletionDue = false;
-          return Reply.newBuilder().setStatus(Status.OK);
-        },
+        this::deleteRows,
         reply -> {
           if (reply.getEpoch() == 0) {
             root.tenancy().context().loop().after(RETRY_NANOS, this::queueDeletion);
@@ -161,9 +120,10 @@ public final class Decisions {
         });
   }
 
-  private void deleteRows(Turn turn) {
+  private Reply.Builder deleteRows(Turn turn) {
     confirmed.forEach(attempt -> TransactionRows.deleteDecision(turn, attempt));
     confirmed.clear();
+    return Reply.newBuilder().setStatus(Status.OK);
   }
 
   private TransactionId idOf(MessageId attempt) {

@@ -153,7 +153,7 @@ public final class Activation extends TimedResident
   public boolean isInUse() {
     return attached.outbox != null
         || !canSpareLease()
-        || (attached.decisions != null && attached.decisions.hasRows());
+        || (attached.decisions != null && attached.decisions.awaitsConfirmations());
   }
 
   @Override
