@@ -287,6 +287,33 @@ class GatewaysTest {
   }
 
   @Test
+  void aRoomEmptiesAndFillsWhileItsGatewayStalls_theLateReportRemovesNoNewcomer() {
+    var party = new Party(FIRST_SEED, "lobby/x");
+    party.cluster.network.hasHiccups = false;
+    party.world.runFor(5000);
+    int edge = party.cluster.edges.indexOf(party.cluster.network.nodes.get(site.id()));
+    Visitor first = party.join(edge, /* wantsViews= */ true);
+    party.world.runFor(5000);
+    SimNode stalled = party.cluster.network.nodes.get(gateway.id());
+
+    stalled.freeze();
+    first.leave();
+    party.world.runFor(100);
+    party.join(edge, /* wantsViews= */ true);
+    party.world.runFor(2500);
+    assertThat(party.here()).hasSize(1);
+    stalled.thaw();
+    party.join(party.cluster.edges.size() - 1, /* wantsViews= */ true);
+
+    // A room that returns to its gateway says everything again, but not every room may return.
+    for (int second = 0; second < 10; second++) {
+      party.world.runFor(1000);
+      party.assertViewsAreTrue();
+      party.assertObjectKnowsWhoIsHere();
+    }
+  }
+
+  @Test
   void afterAnyFaults_viewersAndTheObjectKnowWhoIsHere() {
     LongStream.range(FIRST_SEED, FIRST_SEED + Long.getLong("seeds", 150))
         .parallel()

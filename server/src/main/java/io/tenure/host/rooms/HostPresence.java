@@ -19,6 +19,8 @@ public final class HostPresence {
   /** Roughly what a socket's id takes in the sets that it is in, or a viewer beside its data. */
   private static final int BYTES_PER_SOCKET = 200;
 
+  private record Reporter(Subscriptions.Id id, long serial) {}
+
   private final RoomOwner activation;
   private final Loop loop;
   private final Views views;
@@ -27,7 +29,7 @@ public final class HostPresence {
   private final PresenceHook roll;
 
   /** The subscription under which each lane last reported. */
-  private final Map<Address, Subscriptions.Id> lanes = new HashMap<>();
+  private final Map<Address, Reporter> lanes = new HashMap<>();
 
   public HostPresence(RoomOwner activation, PresenceHook roll) {
     this.activation = activation;
@@ -62,23 +64,41 @@ public final class HostPresence {
         + report.getSampleList().stream().mapToLong(Viewer::getSerializedSize).sum();
   }
 
+  /**
+   * Whether the lane has reported under a later subscription. Two subscriptions may take different
+   * gateways, so the last words of one can arrive after the first of the next.
+   */
+  boolean hasNewerReport(Address lane, long serial) {
+    Reporter latest = lanes.get(lane);
+    return latest != null && latest.serial() > serial;
+  }
+
   /** Returns how many bytes are now held for this lane. */
-  long reported(Subscriptions.Id lane, PresenceReport report) {
-    lanes.put(lane.edge(), lane);
+  long reported(Subscriptions.Id lane, long serial, PresenceReport report) {
+    lanes.put(lane.edge(), new Reporter(lane, serial));
+    return take(lane, report);
+  }
+
+  private long take(Subscriptions.Id lane, PresenceReport report) {
     views.reported(lane, report);
     return bytesOf(report, roll == null ? 0 : roll.reported(lane.edge(), report));
   }
 
   public void unsubscribed(Subscriptions.Id lane) {
-    if (lane.equals(lanes.get(lane.edge()))) {
+    if (isLatestReporter(lane)) {
       views.stopSendingTo(lane.edge());
       loop.after(GRACE_NANOS, () -> giveUpOn(lane));
     }
   }
 
+  private boolean isLatestReporter(Subscriptions.Id lane) {
+    Reporter latest = lanes.get(lane.edge());
+    return latest != null && latest.id().equals(lane);
+  }
+
   private void giveUpOn(Subscriptions.Id lane) {
-    if (lane.equals(lanes.get(lane.edge())) && !activation.isClosed()) {
-      reported(lane, PresenceReport.newBuilder().setWhole(true).build());
+    if (isLatestReporter(lane) && !activation.isClosed()) {
+      take(lane, PresenceReport.newBuilder().setWhole(true).build());
       lanes.remove(lane.edge());
     }
   }

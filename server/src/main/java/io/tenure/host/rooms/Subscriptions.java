@@ -50,6 +50,10 @@ public final class Subscriptions {
     private final Address edge;
 
     private final long number;
+
+    /** One that this host has started later has a higher one. */
+    private final long serial;
+
     private long lastCall;
     private long lastMessage;
     private boolean refusesCalls;
@@ -58,7 +62,8 @@ public final class Subscriptions {
     /** What its last report has left the host holding. */
     private long presenceBytes;
 
-    private State(Id id, RoomOwner activation) {
+    private State(Id id, long serial, RoomOwner activation) {
+      this.serial = serial;
       this.edge = id.edge();
       this.number = id.number();
       this.activation = activation;
@@ -75,6 +80,7 @@ public final class Subscriptions {
   private final Loop loop;
   private final EdgeQuotas quotas;
   private final Map<Id, State> all = new LinkedHashMap<>();
+  private long started;
 
   public Subscriptions(Context context, EdgeQuotas quotas) {
     this.loop = context.loop();
@@ -93,7 +99,7 @@ public final class Subscriptions {
       return false;
     }
     quotas.charge(id.edge(), OVERHEAD_BYTES);
-    all.put(id, new State(id, activation));
+    all.put(id, new State(id, ++started, activation));
     activation.subscribed(id);
     return true;
   }
@@ -101,11 +107,11 @@ public final class Subscriptions {
   public void reported(Address edge, PresenceReport report) {
     var id = new Id(edge, report.getSubscription());
     State state = all.get(id);
-    if (state == null) {
+    if (state == null || state.activation.audience().hasNewerReport(edge, state.serial)) {
       return;
     }
     if (quotas.hasRoomFor(state.edge, HostPresence.mostBytesAddedBy(report))) {
-      long bytes = state.activation.audience().reported(id, report);
+      long bytes = state.activation.audience().reported(id, state.serial, report);
       quotas.charge(state.edge, bytes - state.presenceBytes);
       state.presenceBytes = bytes;
     } else {
