@@ -6,6 +6,7 @@ import io.tenure.loop.EndOfPass;
 import io.tenure.loop.Loop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Carried;
+import io.tenure.wire.Events;
 import io.tenure.wire.Outbox;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -22,6 +23,7 @@ final class Bundler {
   private final Carried.Leg leg;
   private final EndOfPass sending;
   private final Map<Address, Items> waiting = new LinkedHashMap<>();
+  private final LargeEvents largeEvents = new LargeEvents();
 
   Bundler(Loop loop, Outbox outbox, Carried.Leg leg) {
     this.outbox = outbox;
@@ -32,8 +34,14 @@ final class Bundler {
   /** {@code to} is the end of this leg. */
   void add(Address to, Address otherEnd, Message message) {
     Items items = waiting.computeIfAbsent(to, _ -> new Items());
+    if (items.bytes() >= FULL_BYTES && !items.wouldRepeat(message)) {
+      sendTo(to);
+      items = waiting.computeIfAbsent(to, _ -> new Items());
+    }
     items.add(otherEnd, message);
-    if (items.count() == Items.MOST || items.bytes() >= FULL_BYTES) {
+    // A full bundle still takes further subscriptions to its last events.
+    if (items.count() == Items.MOST
+        || (items.bytes() >= FULL_BYTES && !(message instanceof Events))) {
       sendTo(to);
     } else {
       sending.request();
@@ -50,9 +58,10 @@ final class Bundler {
     while (!waiting.isEmpty()) {
       sendTo(waiting.keySet().iterator().next());
     }
+    largeEvents.forget();
   }
 
   private void sendTo(Address to) {
-    outbox.send(to, waiting.remove(to).toCarried(leg));
+    outbox.send(to, waiting.remove(to).toCarried(leg, largeEvents));
   }
 }

@@ -2,6 +2,7 @@ package io.tenure.gateway;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Message;
@@ -93,12 +94,20 @@ public final class Items {
     return message instanceof FlatMessage flat ? flat.recordBytes() : message.getSerializedSize();
   }
 
+  /** Whether this would add only its address and subscription. */
+  boolean wouldRepeat(Message message) {
+    return !messages.isEmpty() && areSameEvents(message, messages.getLast());
+  }
+
+  private boolean repeatsEvents(int index) {
+    return index > 0 && areSameEvents(messages.get(index), messages.get(index - 1));
+  }
+
   /** All subscriptions share one list of a turn's events. */
   @SuppressWarnings("ReferenceEquality")
-  private boolean repeatsEvents(int index) {
-    return index > 0
-        && messages.get(index) instanceof Events events
-        && messages.get(index - 1) instanceof Events before
+  static boolean areSameEvents(Message one, Message other) {
+    return one instanceof Events events
+        && other instanceof Events before
         && events.getDataList() == before.getDataList()
         && events.getFirst() == before.getFirst()
         && events.getFollowsDeletion() == before.getFollowsDeletion()
@@ -107,23 +116,45 @@ public final class Items {
   }
 
   Carried toCarried(Carried.Leg leg) {
-    byte[] encoded = new byte[bytes];
+    return toCarried(leg, new LargeEvents());
+  }
+
+  Carried toCarried(Carried.Leg leg, LargeEvents largeEvents) {
+    int large = indexOfLargeEvents();
+    ByteString shared =
+        large < 0 ? ByteString.EMPTY : largeEvents.afterSubscription((Events) messages.get(large));
+    byte[] encoded = new byte[bytes - shared.size()];
     var out = CodedOutputStream.newInstance(encoded);
+    int sharedAt = encoded.length;
     try {
       for (int i = 0; i < messages.size(); i++) {
-        write(i, out);
+        write(i, i == large, out);
+        sharedAt = i == large ? out.getTotalBytesWritten() : sharedAt;
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     out.checkNoSpaceLeft();
-    return Carried.newBuilder()
-        .setLeg(leg)
-        .setItems(UnsafeByteOperations.unsafeWrap(encoded))
-        .build();
+    ByteString own = UnsafeByteOperations.unsafeWrap(encoded);
+    ByteString all =
+        large < 0 ? own : own.substring(0, sharedAt).concat(shared).concat(own.substring(sharedAt));
+    return Carried.newBuilder().setLeg(leg).setItems(all).build();
   }
 
-  private void write(int index, CodedOutputStream out) throws IOException {
+  /** It is -1 if there are none. Only their repeats can follow them. */
+  private int indexOfLargeEvents() {
+    int last = messages.size() - 1;
+    while (repeatsEvents(last)) {
+      last--;
+    }
+    return bytes >= Bundler.FULL_BYTES
+            && messages.get(last) instanceof Events events
+            && events.recordBytes() >= Bundler.FULL_BYTES
+        ? last
+        : -1;
+  }
+
+  private void write(int index, boolean isShared, CodedOutputStream out) throws IOException {
     // A node's id is short, and in ASCII.
     String node = otherEnds.get(index).node();
     out.writeRawByte(node.length());
@@ -135,7 +166,7 @@ public final class Items {
     boolean repeats = repeatsEvents(index);
     out.writeRawByte(repeats ? SAME_EVENTS : kindOf(message));
     out.writeFixed32NoTag(bytesOf(index));
-    if (repeats) {
+    if (repeats || isShared) {
       out.writeFixed64NoTag(((Events) message).getSubscription());
     } else if (message instanceof FlatMessage flat) {
       flat.writeRecord(out);
@@ -194,13 +225,13 @@ public final class Items {
       int kind = in.get();
       int length = in.getInt();
       require(kind >= 0 && kind <= KINDS.size() && length >= 0 && length <= in.remaining());
+      // Decoding is bounded for each message, so only the last may follow so much.
+      require(bytes < Bundler.FULL_BYTES || kind == SAME_EVENTS);
       Message message = parse(kind, in.slice(in.position(), length));
       require(LegRules.permit(carried.getLeg(), otherEnds.getLast(), message));
       messages.add(message);
       in.position(in.position() + length);
       bytes += length;
-      // Decoding is bounded for each message, so only the last may follow so much.
-      require(bytes < Bundler.FULL_BYTES || !in.hasRemaining());
     }
   }
 

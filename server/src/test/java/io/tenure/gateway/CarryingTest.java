@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import com.sun.management.ThreadMXBean;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
@@ -22,6 +23,7 @@ import io.tenure.wire.Reply;
 import io.tenure.wire.Role;
 import io.tenure.wire.Status;
 import io.tenure.wire.WayLost;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -150,6 +152,45 @@ class CarryingTest {
     assertThat(instead.getStatus()).isEqualTo(Status.OVERLOADED);
     assertThat(instead.getMayHaveChangedOthers()).isTrue();
     assertThat(passed(HOST, Leg.FROM_HOST, SITE, REPLY).getFirst().message()).isEqualTo(REPLY);
+  }
+
+  @Test
+  void aLargeEventForManyLanes_goesToTheGatewayOnce() {
+    Events events = Events.of(5, List.of(ByteString.copyFrom(new byte[1 << 20])), false);
+    List<Carried> bundles = new ArrayList<>();
+    Outbox courier = Courier.ofHost(loop, (_, message) -> bundles.add((Carried) message));
+    List<Letter> expected = new ArrayList<>();
+    for (int lane = 0; lane < 100; lane++) {
+      var to = new Address(SITE.node(), SITE.mailbox() + lane, "a-edge");
+      expected.add(new Letter(HOST, to, events.forSubscription(lane)));
+    }
+    expected.add(new Letter(HOST, expected.getFirst().otherEnd(), REPLY));
+
+    expected.forEach(letter -> courier.send(letter.otherEnd(), letter.message()));
+    loop.runFor(10);
+
+    assertThat(bundles.stream().mapToInt(Carried::getSerializedSize).sum()).isLessThan(2 << 20);
+    bundles.forEach(bundle -> outbox.send(HOST, bundle));
+    assertThat(sent).isEqualTo(expected);
+  }
+
+  @Test
+  void aLargeEventForManyLanes_theirBundlesShareItsBytes() {
+    Events events = Events.of(5, List.of(ByteString.copyFrom(new byte[1 << 20])), false);
+    List<Carried> bundles = new ArrayList<>();
+    var bundler = new Bundler(loop, (_, message) -> bundles.add((Carried) message), Leg.TO_SITE);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long bytesBefore = threads.getCurrentThreadAllocatedBytes();
+
+    for (int lane = 0; lane < 100; lane++) {
+      bundler.add(Address.edgeLane("lisbon", lane), HOST, events.forSubscription(lane));
+    }
+    loop.runFor(10);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - bytesBefore).isLessThan(20 << 20);
+    outbox.send(SITE, bundles.getLast());
+    assertThat(bundles).hasSize(100);
+    assertThat(sent).containsExactly(new Letter(SITE, HOST, events.forSubscription(99)));
   }
 
   @Test
