@@ -58,7 +58,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
    */
   private final ArrayDeque<Client> freeShares = new ArrayDeque<>();
 
-  private final Set<Holding> streamHoldings = new LinkedHashSet<>();
+  private final Set<HttpConnection> streams = new LinkedHashSet<>();
 
   /** A stream whose answer had not left when the last read ended, or null. */
   private Holding unread;
@@ -102,7 +102,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
         new Http2Settings()
             .maxConcurrentStreams(MOST_STREAMS)
             .maxHeaderListSize(HttpServer.MAX_LINE_BYTES + HttpServer.MAX_HEADER_BYTES);
-    var streams =
+    var initializer =
         new ChannelInitializer<>() {
           @Override
           protected void initChannel(Channel stream) {
@@ -122,7 +122,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
         holding.metered(new Http2FrameSplitter(holding)),
         codec,
         new Http2Flushes(routes.holdings),
-        new Http2MultiplexHandler(streams),
+        new Http2MultiplexHandler(initializer),
         connection.idleness,
         connection);
   }
@@ -140,7 +140,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
     var own = new Holding(routes.holdings, STREAM_BYTES);
     var requests = new HttpConnection(routes, own, share);
     openStreams++;
-    streamHoldings.add(own);
+    streams.add(requests);
     stream.pipeline().addLast(own, new Http2StreamCodec(), new BodyAggregator(), requests);
     stream.closeFuture().addListener(_ -> ended(requests, (Http2StreamChannel) stream));
     timeouts.watch(stream);
@@ -170,9 +170,9 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
   }
 
   private Holding firstWithUnsentBytes() {
-    for (Holding stream : streamHoldings) {
-      if (stream.hasUnsentBytes()) {
-        return stream;
+    for (HttpConnection stream : streams) {
+      if (stream.holding.hasUnsentBytes()) {
+        return stream.holding;
       }
     }
     return null;
@@ -181,7 +181,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
   private void ended(HttpConnection requests, Http2StreamChannel stream) {
     Channel connection = stream.parent();
     idleness.used();
-    streamHoldings.remove(requests.holding);
+    streams.remove(requests);
     if (requests.holding.hasUnsentBytes() && connection.isActive()) {
       resetIfOpen(connection, stream.stream());
     }
@@ -247,6 +247,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
         context.close();
       }
       wasIdleAtLastBell = openStreams == 0;
+      streams.forEach(HttpConnection::drainStream);
     }
     ReferenceCountUtil.release(event);
   }

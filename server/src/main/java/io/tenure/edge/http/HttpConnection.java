@@ -371,6 +371,13 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     }
   }
 
+  /** The edge is stopping, and a stream of events would never end by itself. */
+  void drainStream() {
+    if (stream != null) {
+      stream.drain();
+    }
+  }
+
   ByteBuf headOf(EncodedResponse streamed) {
     settleEnding();
     return streamed.encode(context.alloc(), moreHeaders, ending, /* withBody= */ false);
@@ -436,7 +443,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
       closeIfDone();
     } else if (event instanceof ConnectionDrainer.Bell && stream != null) {
       bells++;
-      stream.drain();
+      drainStream();
     } else if (event instanceof ReadThrottle.BacklogEnded) {
       notifyIfAllAnswered();
     } else if (event instanceof ConnectionDrainer.Bell

@@ -83,6 +83,7 @@ final class OneNode implements NodeControls {
           Depot.Letterbox.class,
           FailedAdmissionTest.Porter.class,
           RawSocketTest.Parrot.class,
+          EventsResponseTest.Ticker.class,
           StringsHeaderTest.Mirror.class);
 
   final ManualLoop loop = new ManualLoop();

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * are the number of objects and the rows for each. It is run by hand, on the tests' class path.
  */
 public final class SqlCosts {
-  private static final int QUERIES = 300_000;
+  private static final int QUERIES = Integer.getInteger("queries", 300_000);
   private static final Migrations SCHEMA =
       Migrations.none()
           .then(
