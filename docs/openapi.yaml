@@ -135,6 +135,15 @@ paths:
       responses:
         "200": {description: An OpenAPI document.}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/yjs/{type}/{name}:
+    get:
+      summary: Open a WebSocket that speaks the y-websocket protocol, to an object that is a YjsRoom
+      parameters:
+        - $ref: "#/components/parameters/Type"
+        - $ref: "#/components/parameters/Name"
+      responses:
+        "101": {description: Upgraded.}
+        default: {$ref: "#/components/responses/Problem"}
   /yjs/{room}:
     get:
       summary: Open a WebSocket that speaks the y-websocket protocol

@@ -21,6 +21,11 @@ record SavingProgress(EffectRun.Progress host, LocalCluster cluster)
   }
 
   @Override
+  public void startsAgain() {
+    host.startsAgain();
+  }
+
+  @Override
   public EffectSteps steps() {
     return this;
   }

@@ -181,6 +181,22 @@ class ResponseStreamTest {
   }
 
   @Test
+  void aScriptLosesItsProcessAndStartsAgain_theResponseIsBrokenOffAndRepeatsNothing() {
+    credit(seat, 100);
+
+    runEffect(
+        host -> {
+          var _ = host.write(ByteString.copyFromUtf8("text"));
+          host.startsAgain();
+          var _ = host.write(ByteString.copyFromUtf8("text"));
+        });
+    world.runFor(1000);
+
+    assertThat(receivedBytes()).isEqualTo(4);
+    assertThat(pieces.getLast().sequel()).isEqualTo(Sequel.BREAK);
+  }
+
+  @Test
   void theEffectIsCancelled_theResponseIsBrokenOff() {
     credit(seat, 100);
 

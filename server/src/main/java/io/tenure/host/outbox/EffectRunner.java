@@ -386,6 +386,11 @@ final class EffectRunner {
       return answer;
     }
 
+    @Override
+    public void startsAgain() {
+      outbox.context.loop().execute(() -> pending.withStream(ResponseStream::breakIfBegun));
+    }
+
     private void written(ByteString bytes, CompletableFuture<Boolean> answer) {
       ResponseStream stream = outbox.streamOf(pending.item);
       if (isOver) {

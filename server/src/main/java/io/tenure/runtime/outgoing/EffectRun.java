@@ -20,6 +20,9 @@ public record EffectRun(String object, Outgoing.Effect effect, long epoch, Progr
       return CompletableFuture.completedFuture(false);
     }
 
+    /** The code has lost its process, and begins again within this run. */
+    default void startsAgain() {}
+
     default EffectSteps steps() {
       throw new UnsupportedOperationException("this run has no object that could keep its steps");
     }

@@ -93,6 +93,7 @@ final class EffectWorkers {
           case EffectNews.NotRun(var detail) -> outcome = Outcome.notRun(detail);
           case EffectNews.Harm(var detail) -> throw ScriptRun.withoutTrace(new Violation(detail));
           case EffectNews.Evicted() -> {
+            run.progress().startsAgain();
             return null;
           }
         }

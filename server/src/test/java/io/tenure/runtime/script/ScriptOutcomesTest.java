@@ -7,6 +7,7 @@ import io.tenure.flow.NodeBudget;
 import io.tenure.host.turn.Turn;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.Arguments;
+import io.tenure.runtime.Environment;
 import io.tenure.runtime.Jars;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
@@ -19,9 +20,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -146,6 +149,43 @@ class ScriptOutcomesTest {
 
     assertThat(bystander.join()).isInstanceOf(Outcome.Returned.class);
     assertThat(starts.availablePermits()).as("further starts").isZero();
+  }
+
+  @Test
+  void anotherEffectEndsTheProcess_aBystandersHostHearsThatItStartsAgain() throws Exception {
+    Application own = application.copyFor(Environment.EMPTY);
+    ObjectType type = own.type("patient").orElseThrow();
+    List<String> heard = new CopyOnWriteArrayList<>();
+    var progress =
+        new EffectRun.Progress() {
+          @Override
+          public void emit(ByteString json) {
+            heard.add("start");
+          }
+
+          @Override
+          public void startsAgain() {
+            heard.add("again");
+          }
+        };
+    Path signal = folder.resolve("after-eviction");
+    var waiting =
+        new Outgoing.Effect(
+            "k", "await-file", ByteString.copyFromUtf8('"' + signal.toString() + '"'));
+    var harmful = new Outgoing.Effect("k", "abort", ByteString.copyFromUtf8("0"));
+    try {
+      Future<Outcome> bystander =
+          threads.submit(() -> type.runEffect(new EffectRun("patient/x", waiting, 1, progress)));
+      Awaitility.await().forever().until(() -> !heard.isEmpty());
+
+      var _ = type.runEffect(new EffectRun("patient/x", harmful, 1, _ -> {}));
+      Files.createFile(signal);
+
+      assertThat(bystander.get()).isInstanceOf(Outcome.Returned.class);
+      assertThat(heard).containsExactly("start", "again", "start");
+    } finally {
+      own.retire();
+    }
   }
 
   @Test
