@@ -49,6 +49,8 @@ final class PageRows {
   /** A transaction holds this beyond its limits for each of its steps, so it is little. */
   private static final int MOST_BYTES_TO_ERASE_IN_STEP = 64 << 10;
 
+  private static final int KEPT_READS = 8;
+
   /** Large enough that a turn should not make its own. */
   private static final class Buffers {
     final byte[] page = new byte[PAGE_BYTES];
@@ -82,18 +84,38 @@ final class PageRows {
   private final RecentPages recent = new RecentPages();
   private final Buffers buffers = BUFFERS.get();
 
+  /** The rows of the last pages that were read, since SQLite reads a page before it changes it. */
+  private final Rows[] readRows = new Rows[KEPT_READS];
+
+  private final int[] readPages = new int[KEPT_READS];
+  private int nextRead;
+
   PageRows(TurnState state) {
     this.state = state;
   }
 
   /** The result is valid until this thread next reads or writes a page. */
   byte[] read(int page, Schema schema) {
-    return assemble(rowsOf(page), schema);
+    Rows rows = rowsOf(page);
+    readRows[nextRead] = rows;
+    readPages[nextRead] = page;
+    nextRead = (nextRead + 1) % KEPT_READS;
+    return assemble(rows, schema);
+  }
+
+  /** A run changes a page once, and writes none of its rows before that. */
+  private Rows rowsToChange(int page) {
+    for (int i = 0; i < KEPT_READS; i++) {
+      if (readPages[i] == page) {
+        return readRows[i];
+      }
+    }
+    return rowsOf(page);
   }
 
   /** Returns whether the page has changed. {@link #finishChanges} must follow. */
   boolean change(int page, byte[] content, List<Span> unused, Schema schema) {
-    Rows rows = rowsOf(page);
+    Rows rows = rowsToChange(page);
     fillWithZeros(content, unused);
     byte[] old = assemble(rows, schema);
     boolean removesData = removesData(page, old, content);
