@@ -22,8 +22,8 @@ const data = mkdtempSync(path.join(tmpdir(), "tldraw-"));
 const children = [];
 let nodes, browser, pages;
 
-function start([program, ...args]) {
-  children.push(spawn(program, args, { cwd: root, stdio: ["ignore", "ignore", "inherit"] }));
+function start([program, ...args], stdio = "ignore") {
+  children.push(spawn(program, args, { cwd: root, stdio }));
   return children.at(-1);
 }
 
@@ -38,12 +38,6 @@ async function until(what, condition) {
 }
 
 before(async () => {
-  const app = path.resolve("dist/objects.zip");
-  start(["./tenure", "dev", "--data", data, "--port", PORT, "--hosts", "1", "--app", app]);
-  const listing = path.join(data, "cluster.json");
-  await until("the cluster", () => existsSync(listing));
-  ({ nodes } = JSON.parse(readFileSync(listing)));
-
   const types = { ".html": "text/html", ".js": "text/javascript", ".css": "text/css" };
   pages = createServer(({ url }, response) => {
     const file = url.startsWith("/main.") ? path.basename(url) : "index.html";
@@ -51,6 +45,14 @@ before(async () => {
     response.end(readFileSync(path.join("dist/page", file)));
   }).listen(0, "127.0.0.1");
   await once(pages, "listening");
+
+  const app = path.resolve("dist/objects.zip");
+  const allowance = `--node-option=--allow-origin=${origin()}`;
+  const options = ["--port", PORT, "--hosts", "1", allowance, "--app", app];
+  start(["./tenure", "dev", "--data", data, ...options], ["ignore", "ignore", "inherit"]);
+  const listing = path.join(data, "cluster.json");
+  await until("the cluster", () => existsSync(listing));
+  ({ nodes } = JSON.parse(readFileSync(listing)));
 
   const executablePath = execSync("command -v chromium || command -v chromium-browser");
   browser = await chromium.launch({ executablePath: executablePath.toString().trim() });
@@ -65,6 +67,7 @@ after(async () => {
   rmSync(data, { recursive: true });
 });
 
+const origin = () => `http://127.0.0.1:${pages.address().port}`;
 const edges = () => nodes.filter((node) => node.roles.includes("edge"));
 
 async function openViewer(number) {
@@ -78,7 +81,7 @@ async function openViewer(number) {
   page.sockets = 0;
   page.on("websocket", () => page.sockets++);
   const query = new URLSearchParams({ edge: edges()[number % edges().length].url, room: "test" });
-  await page.goto(`http://127.0.0.1:${pages.address().port}/?${query}`);
+  await page.goto(`${origin()}/?${query}`);
   await page.waitForFunction(() => window.editor);
   return page;
 }
