@@ -8,6 +8,7 @@ import io.tenure.edge.RawSubscriber;
 import io.tenure.edge.Result;
 import io.tenure.edge.rooms.RoomMember;
 import io.tenure.loop.Loop;
+import io.tenure.wire.CallerInfo;
 import io.tenure.wire.RawCalls;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,8 @@ final class RawGuest implements RawSubscriber {
 
   /** Null until it has closed. */
   RawCalls.Closing closing;
+
+  CallerInfo caller = CallerInfo.getDefaultInstance();
 
   private final SimNode edge;
   private final Loop process;
@@ -44,6 +47,11 @@ final class RawGuest implements RawSubscriber {
   /** The first word of each message. */
   List<String> words() {
     return received.stream().map(it -> it.split(" ", 2)[0]).toList();
+  }
+
+  @Override
+  public CallerInfo caller() {
+    return caller;
   }
 
   @Override

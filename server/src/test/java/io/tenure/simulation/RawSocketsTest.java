@@ -4,12 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tenure.api.Json;
+import io.tenure.edge.Client;
+import io.tenure.edge.Invocation;
 import io.tenure.simulation.Switchboard.Records;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Call;
+import io.tenure.wire.CallerInfo;
 import io.tenure.wire.Events;
+import io.tenure.wire.Formats;
+import io.tenure.wire.Methods;
 import io.tenure.wire.Operations;
 import io.tenure.wire.RawCalls;
 import io.tenure.wire.Reply;
+import io.tenure.wire.RestorePiece;
+import io.tenure.wire.RestoreRequest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -254,6 +262,63 @@ class RawSocketsTest {
     bench.world.runFor(2000);
 
     assertThat(List.of(one, other)).allMatch(it -> it.received.size() == 1);
+  }
+
+  @Test
+  void calleeSends_itsMessageLeavesWithTheCommit_orItsSocketsCloseIfItsOwnerIsLostBeforeThat() {
+    RawGuest guest = join(0, BOARD);
+    bench.call("switchboard/other", "relay", Map.of("to", "x", "text", "r1"));
+    bench.world.runFor(1000);
+    assertThat(guest.words()).containsExactly("r1");
+
+    bench.cluster.network.loses =
+        it ->
+            it instanceof Call call
+                && Set.of(Methods.VERDICT, Methods.INQUIRE).contains(call.getMethod());
+    bench.call("switchboard/other", "relay", Map.of("to", "x", "text", "r2"));
+    bench.restartHosts();
+    bench.cluster.network.loses = _ -> false;
+
+    assertThat(recordsOnceAtRest(bench, BOARD).saved()).hasSize(2);
+    assertThat(guest.words()).containsExactly("r1");
+    assertThat(guest.isOpen()).isFalse();
+  }
+
+  @Test
+  void operatorDeletesOrRestoresTheObject_itsSocketsClose() {
+    RestoreRequest restore =
+        RestoreRequest.newBuilder()
+            .setNumber(1)
+            .setId(7)
+            .setPieces(1)
+            .setFormat(Formats.NEWEST)
+            .setPiece(RestorePiece.getDefaultInstance())
+            .build();
+    for (Invocation order :
+        List.of(
+            Invocation.delete(BOARD, ""),
+            new Invocation(BOARD, Methods.RESTORE, restore.toByteString(), false, "", "", false))) {
+      RawGuest guest = join(0, BOARD);
+      say(guest, "w1");
+
+      bench.cluster.laneOf(bench.cluster.edges.getFirst()).call(new Client(), order, _ -> {});
+
+      assertThat(recordsOnceAtRest(bench, BOARD).saved()).isEmpty();
+      assertThat(guest.closing.code()).isEqualTo(1012);
+    }
+  }
+
+  @Test
+  void tokenMayOnlyRead_itsMessagesMaySend_butOneThatWritesFails() {
+    RawGuest reader = join(0, BOARD);
+    reader.caller = CallerInfo.newBuilder().setSubject("ann").setReadOnly(true).build();
+
+    say(reader, "b1");
+    say(reader, "w2");
+
+    assertThat(reader.words()).containsExactly("b1");
+    assertThat(reader.closing.reason()).contains("a token that may only read");
+    assertThat(recordsOnceAtRest(bench, BOARD).saved()).isEmpty();
   }
 
   @Test

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.tenure.cluster.Layout;
 import io.tenure.host.reply.Replies;
+import io.tenure.host.turn.RawSocketRows;
 import io.tenure.host.turn.Turn;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.alarms.AlarmTable;
@@ -163,6 +164,10 @@ record RestoreRows(Turn turn) {
         parse(RestorePiece.parser(), turn.get(RestorePieces.keyOf(index)))
             .orElseThrow(Damaged::new);
     if (index == 0) {
+      if (turn.get(StateKeys.RAW_STREAMS) != null) {
+        // Raw sockets cannot be told to reload, so the next owner closes them.
+        RawSocketRows.voidStreams(turn);
+      }
       // Every socket lacks the skipped number, however late it comes back, and is told to reload.
       // The backup is ahead of this cluster if that has been restored from an older one.
       turn.deleteObjectAndSkipEventsThrough(Math.max(turn.lastEvent(), head.getLastEvent()) + 1);

@@ -11,6 +11,7 @@ import io.tenure.host.reply.Replies;
 import io.tenure.host.rooms.RawCall;
 import io.tenure.host.turn.ClosedSockets;
 import io.tenure.host.turn.OutboxAllowance;
+import io.tenure.host.turn.RawSocketRows;
 import io.tenure.host.turn.Turn;
 import io.tenure.host.turn.TurnPlan;
 import io.tenure.payload.YjsCalls;
@@ -327,6 +328,9 @@ public sealed interface Work {
       var left = request.type().rowsLeftByDeletion(turn);
       turn.deleteObject();
       left.forEach(turn::put);
+      if (activation.rawSocketsOrNull() != null) {
+        RawSocketRows.voidStreams(turn);
+      }
       new RestoreRows(turn).discardUpload();
       return new Start.End(noResult());
     }

@@ -11,6 +11,8 @@ import io.tenure.runtime.TurnState;
 import io.tenure.wire.Call;
 import io.tenure.wire.Reply;
 import java.lang.ref.WeakReference;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /**
  * The host's side of an instance that is {@linkplain InstanceLife kept}. It gives each of its
@@ -22,7 +24,10 @@ public final class KeptInstance implements ObjectType.Instance {
   private final ObjectType.Instance code;
   private final Runnable whenEnded;
 
-  /** The earliest time for which the loop has been asked to come back here. */
+  /** The times at which the loop will come back here. It cannot be told not to. */
+  private final NavigableSet<Long> visits = new TreeSet<>();
+
+  /** The first of those. */
   private volatile long awaitedMillis = Long.MAX_VALUE;
 
   private boolean isTimerQueued;
@@ -47,6 +52,7 @@ public final class KeptInstance implements ObjectType.Instance {
   private void awaitTimer() {
     long dueMillis = code.nextTimerMillis();
     if (!hasEnded && !isTimerQueued && dueMillis < awaitedMillis) {
+      visits.add(dueMillis);
       awaitedMillis = dueMillis;
       // A timer may be far off, and must not keep an instance in memory that has ended.
       var self = new WeakReference<>(this);
@@ -55,8 +61,9 @@ public final class KeptInstance implements ObjectType.Instance {
   }
 
   private static void wake(KeptInstance instance, long dueMillis) {
-    if (instance != null && instance.awaitedMillis == dueMillis && !instance.hasEnded) {
-      instance.awaitedMillis = Long.MAX_VALUE;
+    if (instance != null && !instance.hasEnded) {
+      instance.visits.remove(dueMillis);
+      instance.awaitedMillis = instance.visits.isEmpty() ? Long.MAX_VALUE : instance.visits.first();
       instance.queueTimerIfDue();
     }
   }

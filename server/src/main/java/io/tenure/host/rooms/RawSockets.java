@@ -190,9 +190,9 @@ public final class RawSockets {
       }
     }
     boolean isAllInReply = numberBatches(own, reply);
-    if (RawSocketRows.isSendingStep(turn)) {
+    if (RawSocketRows.voidsStreams(turn)) {
       if (others.size() == outputs.size()) {
-        // An earlier owner has prepared the step, and its frames are lost.
+        // An operator has deleted the state, or a step's frames were lost with an earlier owner.
         endAndTell(streams.those(_ -> true));
       }
       streams.saveIn(turn);

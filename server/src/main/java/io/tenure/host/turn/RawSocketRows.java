@@ -144,13 +144,17 @@ public record RawSocketRows(Turn turn, Set<Long> streams, boolean isAdmitting)
   private void output(long stream, ByteString frame, long closed) {
     if (turn.isStep()) {
       // A later owner may commit this step, and will then have its writes but not its frames.
-      turn.put(StateKeys.RAW_STREAMS, ByteString.EMPTY);
+      voidStreams(turn);
     }
     turn.addOutput(new SocketOutput.Raw(stream, frame, closed));
   }
 
-  /** Whether the turn commits a step that has sent something, be its frames here or not. */
-  public static boolean isSendingStep(Turn turn) {
+  /** Has all raw sockets close with the turn's commit, unless that comes with frames for some. */
+  public static void voidStreams(Turn turn) {
+    turn.put(StateKeys.RAW_STREAMS, ByteString.EMPTY);
+  }
+
+  public static boolean voidsStreams(Turn turn) {
     ByteString written = turn.isPlain() ? null : turn.writtenValueOf(StateKeys.RAW_STREAMS);
     return written != null && written.isEmpty();
   }
