@@ -1,5 +1,6 @@
 package io.tenure.simulation;
 
+import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -33,6 +34,12 @@ class RawSocketsTest {
   private static final String KEEPING = "keeping/x";
 
   private final Workbench bench = new Workbench(1, Switchboard.class, Switchboard.Keeping.class);
+
+  /** The tests with one fault each give a message half a second. The storm has its own networks. */
+  @BeforeEach
+  void calmTheNetwork() {
+    bench.cluster.network.hasHiccups = false;
+  }
 
   @Test
   void underAnyFaults_messagesApplyOnceAndInOrder_andNoSocketHasAGap() {
@@ -217,7 +224,7 @@ class RawSocketsTest {
   void messageIsInDoubt_itsSocketCloses_andItIsNotSentAgain() {
     RawGuest one = join(0, BOARD);
     bench.cluster.network.loses = Reply.class::isInstance;
-    say(one, "w1");
+    say(one, "s1");
     bench.cluster.network.loses = _ -> false;
 
     loseOwner();

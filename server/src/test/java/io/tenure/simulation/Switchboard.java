@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Raw sockets whose messages begin with a letter: "w" is saved and goes to all, "b" only goes to
- * all, "e" is echoed, and "x" fails. What goes to all also says how many have been saved, and whom
+ * all, "s" is only saved, "e" is echoed, and "x" fails. What goes to all also says how many have been saved, and whom
  * it goes to.
  */
 public class Switchboard extends DurableObject {
@@ -53,6 +53,7 @@ public class Switchboard extends DurableObject {
       case 'e' -> sendText(socket, text);
       case 'b' -> sendText(openSockets(), stamped(text, saved.size()));
       case 'w' -> announce(text);
+      case 's' -> saved.append(text);
       default -> throw new IllegalStateException("as asked");
     }
   }
