@@ -24,6 +24,22 @@ public class Notes extends DurableObject {
     }
   }
 
+  /** All its sockets hear of each write: as an event, or as a raw message. */
+  public static final class SharedNotes extends DurableObject {
+    private final Cell<String> last = cell("last", "");
+
+    public void write(String text) {
+      last.set(text);
+      emit(text);
+    }
+
+    @Override
+    protected void onText(String socket, String text) {
+      last.set(text);
+      sendText(openSockets(), text);
+    }
+  }
+
   @ReadOnly
   public String echo(String text) {
     return text;

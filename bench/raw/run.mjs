@@ -1,6 +1,7 @@
 // The servers' CPU for a raw message, beside that for a call on a socket that does the same.
 // From the repository's root: node bench/raw/run.mjs java|typescript [ROUNDS]
 // It starts `./tenure dev`. Each case keeps 4 requests open on each of 48 sockets, and checks every answer.
+// Each socket has an object to itself, except that eight share one of `shared-notes`, and all get each write.
 // The cases take turns, and the first two rounds only warm up.
 
 import { execFileSync, spawn } from "node:child_process";
@@ -11,9 +12,9 @@ import { tmpdir } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
 
 const [language = "java", rounds = "3"] = process.argv.slice(2);
-const [SOCKETS, OPEN, MILLIS] = [48, 4, 2500];
+const [SOCKETS, OPEN, MILLIS] = [48, 4, 2000];
 const CASES = [
-  ["notes", "echo", 40], ["notes", "write", 40], ["notes", "echo", 30_000], ["notes", "write", 30_000],
+  ["notes", "echo", 40], ["notes", "write", 40], ["notes", "echo", 30_000], ["notes", "write", 30_000], ["shared-notes", "write", 40],
 ].flatMap((work) => [[...work, "call"], [...work, "raw"]]).concat([
   ["guarded-notes", "write", 40, "call"], ["kept-notes", "write", 40, "call"], ["kept-notes", "write", 40, "raw"], ["timed-notes", "write", 40, "raw"],
 ]);
@@ -72,7 +73,7 @@ async function open(path) {
 
 let count = 0;
 async function measure([type, work, size, way], number) {
-  const path = (i) => `/v1/${way === "raw" ? "raw" : "objects"}/${type}/${number}-${i}`;
+  const path = (i) => `/v1/${way === "raw" ? "raw" : "objects"}/${type}/${number}-${type === "shared-notes" ? i % 6 : i}`;
   const sockets = await Promise.all(Array.from({ length: SOCKETS }, (_, i) => open(path(i))));
   const end = Date.now() + MILLIS, before = cpuMicros();
   let answers = 0;
@@ -84,8 +85,9 @@ async function measure([type, work, size, way], number) {
       socket.send(way === "raw" ? text : `{"t":"call","id":${id},"method":"${work}","args":{"text":"${text}"}}`);
     };
     socket.onText = (answer) => {
-      if (answer.startsWith('{"t":"hello"')) return;
-      const text = way === "raw" ? answer : answer.slice(answer.indexOf('"value":"') + 9, -2);
+      if (answer.startsWith('{"t":"hello"') || answer.endsWith('"value":null}')) return;
+      const text = way === "raw" ? answer : answer.slice(-2 - size, -2);
+      if (type === "shared-notes" && !expected.has(/^\w\d+/.exec(text)?.[0])) return;
       if (text.length !== size || !expected.delete(/^\w\d+/.exec(text)?.[0])) throw new Error(`a wrong answer: ${answer.slice(0, 200)}`);
       answers++;
       if (Date.now() < end) ask();
@@ -95,7 +97,7 @@ async function measure([type, work, size, way], number) {
   })));
   const micros = (cpuMicros() - before) / answers;
   sockets.forEach(({ tcp }) => tcp.destroy());
-  await sleep(300);
+  await sleep(200);
   return { micros, rate: answers / MILLIS * 1000 };
 }
 

@@ -35,3 +35,17 @@ export class TimedNotes extends KeptNotes {
     setImmediate(() => super.onText(socket, text));
   }
 }
+
+export class SharedNotes extends DurableObject<string> {
+  #last = this.cell("last", "");
+
+  write({ text }: { text: string }) {
+    this.#last.set(text);
+    this.emit(text);
+  }
+
+  protected override onText(_socket: string, text: string) {
+    this.#last.set(text);
+    this.sendText(this.openSockets(), text);
+  }
+}

@@ -11,8 +11,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Raw sockets whose messages begin with a letter: "w" is saved and goes to all, "b" only goes to
- * all, "s" is only saved, "e" is echoed, and "x" fails. What goes to all also says how many have been saved, and whom
- * it goes to.
+ * all, "s" is only saved, "e" is echoed, and "x" fails. What goes to all also says how many have
+ * been saved, and whom it goes to.
  */
 public class Switchboard extends DurableObject {
   public record Records(List<String> saved, Map<String, Integer> closes, List<String> open) {}

@@ -41,6 +41,7 @@ final class Keepers {
 
     private Keeper(Worker worker) {
       this.worker = worker;
+      worker.dedicateToKeptInstances();
     }
 
     /** Takes the process for this thread's turn. Returns false if it is not to be had. */

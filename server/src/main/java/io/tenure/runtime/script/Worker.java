@@ -52,6 +52,7 @@ final class Worker implements TurnThread.Deputy {
   private volatile long firstAskedNanos;
   private volatile boolean stopsIfSlow;
   private volatile boolean isBuildingDocument;
+  private volatile boolean keepsInstances;
   private volatile boolean isSlow;
   private volatile boolean isSpent;
   private volatile int core = SharedCore.ANY;
@@ -107,6 +108,13 @@ final class Worker implements TurnThread.Deputy {
    */
   void noteLargeDocument() {
     isBuildingDocument = true;
+  }
+
+  /**
+   * From now on a slow turn does not cost it its priority, since its instances would end with it.
+   */
+  void dedicateToKeptInstances() {
+    keepsInstances = true;
   }
 
   /** For a batch, in which a slow call must neither hold up the others nor get them blamed. */
@@ -172,7 +180,10 @@ final class Worker implements TurnThread.Deputy {
    */
   @Override
   public void lowerPriority(int niceness) {
-    if (niceness == LOWEST_PRIORITY && !isBuildingDocument && process.isAlive()) {
+    if (niceness == LOWEST_PRIORITY
+        && !isBuildingDocument
+        && !keepsInstances
+        && process.isAlive()) {
       markSpent();
       Niceness.set((int) process.pid(), niceness);
     }

@@ -69,6 +69,25 @@ class WorkersTest {
     assertThat(Files.readAllLines(folder.resolve("node.starts"))).hasSize(starts);
   }
 
+  @Test
+  void keptInstanceHasASlowTurn_itsProcessStays_andNoOtherTurnGetsThat(@TempDir Path folder)
+      throws IOException {
+    Path program = Files.writeString(folder.resolve("node"), PROGRAM);
+    assertThat(program.toFile().setExecutable(true)).isTrue();
+    Files.createDirectory(folder.resolve("node.1"));
+    var workers = new Workers(new NodeProgram(program.toString(), ByteString.EMPTY));
+    workers.startFirst();
+    Keepers.Keeper keeper = workers.keepers.assign();
+
+    assertThat(keeper.take()).isTrue();
+    keeper.worker.lowerPriority(Worker.LOWEST_PRIORITY);
+    keeper.giveBack();
+
+    assertThat(keeper.worker.isUsable()).isTrue();
+    assertThat(workers.take("tally.add", null)).isNull();
+    keeper.worker.close();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aSlowTurnHasSpentItsProcess_itsMethodLeavesTheLastOneToOthers_unlessItOnlyLedABatch(
