@@ -38,15 +38,28 @@ The mark is a compromise with the demand for no commit: a burst of broadcasts th
 
 ## Kept instances
 
-- **Every turn may wait,** so it runs on a side thread from its start. That is most of what the table below shows for them. Starting on the loop and leaving it the thread at the first miss would save that, but needs a change in the watchdog.
+- **Every turn may wait,** so it runs on a side thread from its start. That is probably why such a turn costs about twice an ordinary one. Starting on the loop and leaving it the thread at the first miss would save that, but needs a change in the watchdog.
 - **A rejection that has changed nothing keeps the instance.** Otherwise any stranger whom `onConnect` refuses, or any call with a wrong argument, would close all of a room's sockets.
 - **The host keeps timers' times, and the code keeps their callbacks.** So both languages share one schedule, and tests control it. Keeping Node's own timers and delaying their callbacks would have needed its private fields.
 - **TypeScript's instances get processes outside the pool.** In the pool, another type's endless loop would end them. These processes keep their priority in a slow turn. At first they did not, so a room whose first turn took over 0.6 s would have ended its own process each time. Reading found that, after the same fault had shown with large Yjs documents.
 - **A call of another object still replaces the instance,** because calls work by running the turn again. In a socket's turn or a timer's that could never succeed, so it fails at once and says why.
 
+## What a tester found
+
+Order, once and the absence of gaps held through moves, deploys, kills and pauses. These did not:
+
+- A timer outlived the rejection of the turn that had set it, and wrote. Setting or clearing one now counts as a change.
+- A read-only method could write by way of a timer. It may no longer leave one.
+- The older `closeSocket` closed a raw socket only at its edge, so its later messages still applied.
+- An operator's deletion or restore changed the state under open sockets. They now close.
+- An older jar's public `onText` silently became the hook. Such a jar is now refused.
+- A far timer was dropped when its object slept, although it had sockets.
+
+A method still cannot await a timer of an earlier turn. Running that callback within the later turn would give it that turn's rights.
+
 ## What it costs
 
-FIGURES
+[The manual](../docs/raw-sockets.md#speed) has the figures. A raw message has no JSON to parse, no key and no record of one. In their place it reads its socket's row and writes that of the streams.
 
 ## How it was checked
 

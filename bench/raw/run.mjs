@@ -32,7 +32,10 @@ function build() {
 }
 const dev = spawn("./tenure", ["dev", "--data", `${dir}/data`, "--app", build()], { stdio: ["ignore", "ignore", "inherit"] });
 process.on("exit", () => dev.kill());
-while (!existsSync(`${dir}/data/cluster.json`)) await sleep(200);
+while (!existsSync(`${dir}/data/cluster.json`)) {
+  if (dev.exitCode !== null) process.exit(2);
+  await sleep(200);
+}
 const { nodes } = JSON.parse(readFileSync(`${dir}/data/cluster.json`));
 
 /** That of the nodes and of their Node processes. */

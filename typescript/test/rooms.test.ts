@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
 import { setUpTenure } from "tenure-objects/testing";
-import { Batcher, Chat, Heir, Resuming, Team } from "./rooms/src/index.js";
+import { Batcher, Chat, Clock, Heir, Resuming, Team } from "./rooms/src/index.js";
 
 const tenure = setUpTenure({ folder: "test/rooms" });
 
@@ -92,6 +92,18 @@ test("a refusal replaces a kept instance only if something is rolled back", asyn
 
   await expect(batcher.call("refuse", { writes: true })).rejects.toThrow("no");
   expect((await socket.closing())?.code).toBe(1012);
+});
+
+test("a turn that is refused, or only reads, leaves no timer, but its constructor may", async () => {
+  const [batcher, clock] = [tenure.object(Batcher, "x"), tenure.object(Clock, "x")];
+  await clock.call("ticks");
+
+  await expect(batcher.call("tickAndRefuse")).rejects.toThrow("no");
+  await tenure.advance(20);
+  await expect(batcher.call("tickInARead")).rejects.toThrow("may not leave a timer");
+  await tenure.advance(20);
+
+  expect([await batcher.call("ticks"), await clock.call("ticks")]).toEqual([0, 4]);
 });
 
 test("a crash closes a kept instance's sockets, unless its type resumes them", async () => {

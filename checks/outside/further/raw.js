@@ -1,6 +1,6 @@
 // Promises 140 to 142. Raw sockets write, echo, broadcast and fail in three rooms, through a crash, pauses, a cut and moves.
 // Each note that the object sends names its receivers, so a socket's gaps can be looked up. `node raw.js` spoils a record in each way that the judge must catch.
-const { sleep, until } = require('../util');
+const { sleep, until, file } = require('../util');
 
 /** Notes that are not saved come after the saved one with their count. */
 const placeOf = ({ text, count }) => 2 * count + (text[0] === 'w' ? 0 : 1);
@@ -10,7 +10,7 @@ const RECONNECT = [1006, 1012, 1013];
 function judge(sockets, { saved, open, closes }, expect) {
   const savedTexts = saved.map(({ text }) => text), isSaved = new Set(savedTexts), owed = new Map();
   const real = new Map([...saved, ...sockets.flatMap(({ got }) => got)].map(note => [note.text, note]));
-  for (const note of real.values()) for (const id of note.to) owed.has(id) ? owed.get(id).push(note) : owed.set(id, [note]);
+  for (const note of real.values()) for (const id of note.to) file(owed, id, note);
   expect(140, isSaved.size === saved.length, 'a message was applied twice');
   for (const { id, sent, got, code } of sockets) {
     const own = new Set(sent), failed = sent.findIndex(text => text[0] === 'x'), allowed = failed < 0 ? sent : sent.slice(0, failed), about = `${id}, closed with ${code},`;

@@ -114,7 +114,7 @@ test("five viewers all end with every shape, while the owner is killed again and
     for (let count = 0; isDrawing; count++) {
       const id = `shape:${number}-${count}`;
       // They lie outside the window, since painting them would take all the time.
-      await page.evaluate((id) => void editor.createShape({ id, type: "geo", x: 9000 }), id);
+      await page.evaluate((id) => void window.editor.createShape({ id, type: "geo", x: 9000 }), id);
       made.push(id);
       await sleep(250);
     }

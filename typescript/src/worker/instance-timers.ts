@@ -68,6 +68,8 @@ export class InstanceTimers {
   /** Those that have been started or stopped since the host was last told. */
   readonly #changed = new Set<Timer>();
   #isAwaiting = false;
+  /** The turn that has constructed the instance can await these too. */
+  readonly #ofConstructor = new Set<Timer>();
 
   start(timer: Timer): void {
     waiting.set(timer.number, timer);
@@ -102,7 +104,11 @@ export class InstanceTimers {
   /** The running turn has returned a promise. */
   beginAwaiting(): void {
     this.#isAwaiting = true;
-    this.#changed.forEach((timer) => this.#all.has(timer) && this.#arm(timer));
+    for (const timer of [...this.#changed, ...this.#ofConstructor]) {
+      if (this.#all.has(timer)) {
+        this.#arm(timer);
+      }
+    }
   }
 
   #arm(timer: Timer): void {
@@ -116,6 +122,8 @@ export class InstanceTimers {
     this.#changed.clear();
     this.#isAwaiting = false;
     changed.forEach(disarm);
+    this.#ofConstructor.forEach(disarm);
+    this.#ofConstructor.clear();
     for (const timer of changed) {
       if (this.#all.has(timer)) {
         turn.tell("setTimer", timer.number, timer.delayMillis);
@@ -123,6 +131,13 @@ export class InstanceTimers {
         turn.tell("clearTimer", timer.number);
       }
     }
+  }
+
+  /** The host hears of a constructor's timers at once, since its turn may be one that only reads. */
+  handOverThoseOfConstructor(turn: Turn): void {
+    const own = [...this.#changed];
+    this.handOver(turn);
+    own.forEach((timer) => this.#all.has(timer) && this.#ofConstructor.add(timer));
   }
 
   /** The instance has ended. */

@@ -160,6 +160,7 @@ function construct({ turn, type, number }: Run): Kept {
   const kept = { instance: instance as Kept["instance"], owner: turn.owner, number };
   if (description.keepsInstance) {
     lastingInstances.set(number, kept);
+    turn.owner.timers!.handOverThoseOfConstructor(turn);
   } else if (description.hasPlainFields || hasUsedHost) {
     instances.keep(type, kept);
   }

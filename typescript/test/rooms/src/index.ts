@@ -88,6 +88,16 @@ export class Batcher extends DurableObject {
     }, 10);
   }
 
+  tickAndRefuse() {
+    this.tick();
+    throw new Rejected("no");
+  }
+
+  @readOnly
+  tickInARead() {
+    this.tick();
+  }
+
   refuse({ writes }: { writes: boolean }) {
     if (writes) {
       this.#ticks.set(-1);
@@ -98,6 +108,13 @@ export class Batcher extends DurableObject {
   @readOnly
   ticks() {
     return this.#ticks.get();
+  }
+}
+
+export class Clock extends Batcher {
+  constructor() {
+    super();
+    this.tick();
   }
 }
 

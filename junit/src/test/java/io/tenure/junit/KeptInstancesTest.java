@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableObject;
 import io.tenure.api.KeepsInstance;
+import io.tenure.api.ReadOnly;
 import io.tenure.api.Rejected;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -61,6 +62,16 @@ class KeptInstancesTest {
 
     public long ticks() {
       return ticks.get();
+    }
+
+    public void tickAndRefuse() {
+      tick(0);
+      throw new Rejected("no");
+    }
+
+    @ReadOnly
+    public void tickInARead() {
+      tick(0);
     }
 
     public void refuse(boolean writes) {
@@ -135,6 +146,17 @@ class KeptInstancesTest {
 
     assertThatThrownBy(() -> batcher.call(Batcher::refuse, true)).isInstanceOf(Rejected.class);
     assertThat(socket.closeCode()).isEqualTo(1012);
+  }
+
+  @Test
+  void turnIsRefusedOrOnlyReads_itsTimerNeverRuns() {
+    assertThatThrownBy(() -> batcher.call(Batcher::tickAndRefuse)).isInstanceOf(Rejected.class);
+    tenure.advance(Duration.ofMillis(50));
+    assertThatThrownBy(() -> batcher.call(Batcher::tickInARead))
+        .hasMessageContaining("may not leave a timer");
+    tenure.advance(Duration.ofMillis(50));
+
+    assertThat(batcher.call(Batcher::ticks)).isZero();
   }
 
   @Test

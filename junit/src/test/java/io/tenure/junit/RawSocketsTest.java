@@ -51,6 +51,11 @@ class RawSocketsTest {
       return attachmentOf(socket, Member.class).orElseThrow().name();
     }
 
+    public boolean kick(String socket) {
+      closeSocket(socket, "kicked", "go away");
+      return openSockets().contains(socket);
+    }
+
     public boolean remembers(String socket) {
       return attachmentOf(socket, Member.class).isPresent();
     }
@@ -106,6 +111,26 @@ class RawSocketsTest {
 
     assertThat(ann.bytes()).containsExactly(new byte[] {4});
     assertThat(ann.closeCode()).isEqualTo(4000);
+  }
+
+  public static final class OlderThanTheHook extends DurableObject {
+    @Override
+    public void onText(String from, String body) {}
+  }
+
+  @Test
+  void publicMethodHasAHooksName_itsTypeIsRefused() {
+    assertThatThrownBy(() -> tenure.object(OlderThanTheHook.class, "x"))
+        .hasMessageContaining("make it protected");
+  }
+
+  @Test
+  void socketIsClosedWithAWordAsItsCode_itIsNotOpenAnyMore() {
+    TestRawSocket ann = join("ann");
+
+    assertThat(chat.call(Chat::kick, ann.id())).isFalse();
+
+    assertThat(ann.closeCode()).isEqualTo(4409);
   }
 
   @Test

@@ -29,6 +29,17 @@ final class KeptJavaObject extends JavaObject {
   }
 
   @Override
+  public Outcome run(String methodName, Arguments arguments, TurnState turnState) {
+    var _ = takeChangeOfTimers();
+    return super.run(methodName, arguments, turnState);
+  }
+
+  @Override
+  protected boolean takeChangeOfTimers() {
+    return scheduler.takeChange();
+  }
+
+  @Override
   Object receiverOf(String methodName) {
     return methodName.equals(ObjectType.TIMER) ? this : super.receiverOf(methodName);
   }

@@ -10,6 +10,9 @@ import java.util.List;
 
 /** What an object's code asks of its raw sockets, held to the rules in any language. */
 public record RawSocketUse(ObjectType type, GuardedState state) {
+  /** The close code for an object's refusal. */
+  static final int REJECTED = 4409;
+
   private static final int MOST_ATTACHMENT_BYTES = 16 << 10;
 
   private record ConnectArguments(Connection connection) {}

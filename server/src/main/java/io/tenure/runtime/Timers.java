@@ -23,6 +23,7 @@ public final class Timers<T> {
       new TreeSet<>(
           Comparator.<Timer<T>>comparingLong(Timer::dueMillis).thenComparingLong(Timer::number));
   private long lastNumber;
+  private boolean hasChanged;
 
   public Timers(InstantSource clock) {
     this.clock = clock;
@@ -38,6 +39,7 @@ public final class Timers<T> {
     var timer = new Timer<>(dueMillis, ++lastNumber, task);
     byTask.put(task, timer);
     inOrder.add(timer);
+    hasChanged = true;
     return dueMillis;
   }
 
@@ -45,7 +47,15 @@ public final class Timers<T> {
     Timer<T> timer = byTask.remove(task);
     if (timer != null) {
       inOrder.remove(timer);
+      hasChanged = true;
     }
+  }
+
+  /** Whether a timer has been set or cleared since this was last asked. */
+  public synchronized boolean takeChange() {
+    boolean result = hasChanged;
+    hasChanged = false;
+    return result;
   }
 
   /** Null if no timer is due. */

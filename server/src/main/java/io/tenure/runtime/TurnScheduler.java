@@ -92,6 +92,10 @@ final class TurnScheduler extends AbstractExecutorService implements ScheduledEx
     return timers.nextMillis();
   }
 
+  boolean takeChange() {
+    return timers.takeChange();
+  }
+
   void runFirstDue() throws Throwable {
     Task<?> task = timers.firstDue();
     if (task != null) {
@@ -100,7 +104,7 @@ final class TurnScheduler extends AbstractExecutorService implements ScheduledEx
   }
 
   private <V> Task<V> add(Task<V> task, long delay, TimeUnit unit) {
-    var _ = object.state();
+    object.state().admitTimer();
     if (isShutDown) {
       throw new RejectedExecutionException("the scheduler has been shut down");
     }

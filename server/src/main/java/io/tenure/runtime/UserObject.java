@@ -81,7 +81,13 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
         && (thrown instanceof Rejected || thrown instanceof ArgumentMismatch)
         && guarded.fault() == null
         && !guarded.hasOutput()
+        && !takeChangeOfTimers()
         && (sql == null || !sql.hasWritten());
+  }
+
+  /** Whether the instance has set or cleared a timer since this was last asked. */
+  protected boolean takeChangeOfTimers() {
+    return false;
   }
 
   protected final void endRun() {
@@ -327,7 +333,7 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
 
   @Override
   public Optional<String> callingSocket() {
-    if (!state().isWritable()) {
+    if (!state().mayUseSockets()) {
       throw new Violation(
           "a constructor or a @ReadOnly method may serve many sockets, and so may not ask which");
     }
@@ -345,6 +351,10 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
     var rejected =
         new Outcome.Rejected(Limits.shorten(why.getMessage()), why.code().orElse(""), "null");
     state().send(new SocketOutput.Close(List.of(socket), rejected));
+    if (type.hasRawSockets()) {
+      // If it is a raw one, none of its later messages may apply.
+      rawSockets().close(socket, RawSocketUse.REJECTED, rejected.detail());
+    }
   }
 
   @Override

@@ -321,9 +321,10 @@ class RawSocketsTest {
     reader.caller = CallerInfo.newBuilder().setSubject("ann").setReadOnly(true).build();
 
     say(reader, "b1");
-    say(reader, "w2");
+    say(reader, "c2");
+    say(reader, "w3");
 
-    assertThat(reader.words()).containsExactly("b1");
+    assertThat(reader.words()).containsExactly("b1", "c2");
     assertThat(reader.closing.reason()).contains("a token that may only read");
     assertThat(recordsOnceAtRest(bench, BOARD).saved()).isEmpty();
   }
@@ -338,6 +339,16 @@ class RawSocketsTest {
 
     assertThat(plain.words()).containsExactly("w1");
     assertThat(kept.closing.code()).isEqualTo(1012);
+  }
+
+  @Test
+  void keptInstanceHasASocketAndAFarTimer_itStaysAwakeForThat() {
+    RawGuest guest = join(0, KEEPING);
+
+    guest.send("later");
+    bench.world.runFor(301_000);
+
+    assertThat(guest.received).containsExactly("later");
   }
 
   @Test

@@ -11,8 +11,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Raw sockets whose messages begin with a letter: "w" is saved and goes to all, "b" only goes to
- * all, "s" is only saved, "e" is echoed, and "x" fails. What goes to all also says how many have
- * been saved, and whom it goes to.
+ * all, "s" is only saved, "e" and "c" are echoed, and "x" fails. What goes to all also says how
+ * many have been saved, and whom it goes to.
  */
 public class Switchboard extends DurableObject {
   public record Records(List<String> saved, Map<String, Integer> closes, List<String> open) {}
@@ -33,6 +33,8 @@ public class Switchboard extends DurableObject {
         var _ =
             turnScheduler()
                 .schedule(() -> sendText(socket, "heard " + heard), 50, TimeUnit.MILLISECONDS);
+      } else if (text.equals("later")) {
+        var _ = turnScheduler().schedule(() -> sendText(socket, text), 5, TimeUnit.MINUTES);
       } else if (text.startsWith("shelf")) {
         sendText(socket, shelf.get(text).length() + " after " + heard);
       } else {
@@ -52,6 +54,7 @@ public class Switchboard extends DurableObject {
     switch (text.charAt(0)) {
       case 'e' -> sendText(socket, text);
       case 'b' -> sendText(openSockets(), stamped(text, saved.size()));
+      case 'c' -> sendText(callingSocket().orElseThrow(), text);
       case 'w' -> announce(text);
       case 's' -> saved.append(text);
       default -> throw new IllegalStateException("as asked");

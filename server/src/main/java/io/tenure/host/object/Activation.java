@@ -410,7 +410,14 @@ public final class Activation extends TimedResident
 
   /** Its hooks may keep it busy although nobody calls it, and they need its state too. */
   public boolean hasRunLately(long nowNanos) {
-    return live.restedNanos(nowNanos) < tenancy.shared.idleRelease().soonest().toNanos();
+    return live.restedNanos(nowNanos) < tenancy.shared.idleRelease().soonest().toNanos()
+        || hasTimerForSockets();
+  }
+
+  private boolean hasTimerForSockets() {
+    return live.instance() instanceof KeptInstance kept
+        && !attached.subscribers.isEmpty()
+        && kept.nextTimerMillis() != Long.MAX_VALUE;
   }
 
   public void offer(Request request) {

@@ -138,6 +138,11 @@ public final class KeptInstance implements ObjectType.Instance {
   }
 
   @Override
+  public long nextTimerMillis() {
+    return code.nextTimerMillis();
+  }
+
+  @Override
   public void discard() {
     hasEnded = true;
     code.discard();

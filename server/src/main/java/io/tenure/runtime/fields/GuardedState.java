@@ -157,6 +157,18 @@ public final class GuardedState implements TurnState {
     }
   }
 
+  public boolean mayUseSockets() {
+    return writable || mayUseSockets;
+  }
+
+  /** A timer's turn may write, so code that only reads must not set one. */
+  public void admitTimer() {
+    if (!mayUseSockets() && !isConstructing()) {
+      throw remember(
+          new Violation("a @ReadOnly method, a GET or onClientCall may not leave a timer"));
+    }
+  }
+
   public boolean isWritable() {
     return writable;
   }

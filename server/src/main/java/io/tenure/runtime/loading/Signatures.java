@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -42,6 +43,9 @@ public final class Signatures {
           Map.entry(WebCalls.WRITE, hookNamed("onRequest")),
           Map.entry(WebCalls.READ, hookNamed("onRequest")));
 
+  /** Methods that clients or objects call could have these names before the hooks had them. */
+  private static final Set<String> ALWAYS_PROTECTED = Set.of("onText", "onBytes", "onSocketClose");
+
   private Signatures() {}
 
   private static Method hookNamed(String name) {
@@ -56,7 +60,20 @@ public final class Signatures {
     Class<?> base = hook.getDeclaringClass();
     return base.isAssignableFrom(type)
         && Stream.<Class<?>>iterate(type, each -> each != base, Class::getSuperclass)
-            .anyMatch(each -> declaredLike(hook, each).isPresent());
+            .flatMap(each -> declaredLike(hook, each).stream())
+            .anyMatch(method -> isOverride(type, method));
+  }
+
+  /** A jar that is older than a hook may have a method of its own with that name. */
+  private static boolean isOverride(Class<?> type, Method method) {
+    int modifiers = method.getModifiers();
+    if (Modifier.isPublic(modifiers) && ALWAYS_PROTECTED.contains(method.getName())) {
+      throw new ApplicationException(
+          "%s.%s is public, but that is a hook's name. To have the hook, make it protected. Otherwise rename it"
+              .formatted(type.getName(), method.getName()));
+    }
+    return !Modifier.isStatic(modifiers)
+        && (Modifier.isPublic(modifiers) || Modifier.isProtected(modifiers));
   }
 
   /** The public instance methods, inherited ones too, except the hooks and those of Object. */

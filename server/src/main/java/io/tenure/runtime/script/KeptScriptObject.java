@@ -39,11 +39,22 @@ final class KeptScriptObject extends ScriptObject {
       return NO_TIMER;
     }
     isInDoubt = false;
+    var _ = takeChangeOfTimers();
     Outcome outcome = super.run(methodName, arguments, turnState);
     if (isInDoubt && !(outcome instanceof Outcome.Returned)) {
       isLost = true;
     }
     return outcome;
+  }
+
+  void setTimer(long timer, long delayMillis) {
+    state().admitTimer();
+    timers.set(timer, delayMillis);
+  }
+
+  @Override
+  protected boolean takeChangeOfTimers() {
+    return timers.takeChange();
   }
 
   @Override

@@ -197,7 +197,7 @@ final class ScriptRun {
       case "attachment" ->
           Optional.ofNullable(object.rawSockets().attachmentOf(in.text())).ifPresent(answer::add);
       case "acceptSubprotocol" -> object.acceptSubprotocol(in.text());
-      case "setTimer" -> ((KeptScriptObject) object).timers.set(in.number(), in.number());
+      case "setTimer" -> ((KeptScriptObject) object).setTimer(in.number(), in.number());
       case "clearTimer" -> ((KeptScriptObject) object).timers.clear(in.number());
       case "flush" -> {}
       case "now" -> answer.add(object.now().toEpochMilli());
