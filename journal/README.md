@@ -140,6 +140,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [SQL for query builders](query-builders.md)
 - [A Raft core of our own](raft-core.md)
 - [A random id is a keyed hash of its turn's key](random-ids.md)
+- [Raw sockets, and instances that are kept](raw-sockets.md)
 - [Reading the tables less](reading-tables-less.md)
 - [Recorded shapes](recorded-shapes.md)
 - [Refilling a replica](refilling.md)
@@ -179,6 +180,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [An upgrade that stops the cluster](stopping-to-upgrade.md)
 - [What the stores cost, and where a commit waits](store-costs.md)
 - [Values that come back as they were written](stored-values.md)
+- [Streamed responses](streamed-responses.md)
 - [Sweeping SQL pages](sweeping-sql-pages.md)
 - [Metrics by method, traces and logs](telemetry.md)
 - [The time that the tests take, and the quick tier](test-suite.md)
