@@ -70,6 +70,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [The engine: JRaft on our transport](engine.md)
 - [Cheaper entries where the replicas are near](entries-without-distance.md)
 - [Keeping key results out of compaction](expiring-rows.md)
+- [A failover at full size](failover-at-full-size.md)
 - [Failover time](failover-time.md)
 - [The runs behind the figures of 0.3.0](figures-of-0.3.0.md)
 - [Finding an object from 300 edges](finding-objects.md)
@@ -196,6 +197,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [A cheaper turn: rows that are returned unread](unread-rows.md)
 - [A cluster of d105f5d5 can be upgraded, and its backups restored](upgrade-from-d105f5d5.md)
 - [Waiting for admission](waiting-for-admission.md)
+- [What a call waits for at its host](waiting-for-memory.md)
 - [The waits while a cluster grows](waits-while-growing.md)
 - [Warming a node up](warming-up.md)
 - [Where the time goes](where-the-time-goes.md)
