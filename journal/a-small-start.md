@@ -17,7 +17,7 @@ These are single runs on three cores of a busy machine, where equal runs differ 
 |---|--:|--:|---|
 | 02eea3b8 | 18.0; 17.7 | 995; 993 | |
 | The new Raft and log | 17.0; 17.0 | 884; 894 | |
-| [A lower priority for the optimiser](compiling-beside-calls.md), and only the chosen command's options are read | 12.5 | 908 | Kept. Not measured apart |
+| [A lower priority for the optimiser](compiling-beside-calls.md), and only the chosen command's options are read | 12.5 | 908 | Not measured apart. [The lower priority is gone again](failover-at-full-size.md#what-failed) |
 | That, and a soft limit of 64 MiB | 23.1 | 648 | The collector ran without pause |
 | A floor of 96 MiB, and a start's garbage does not size the heap | 13.0; 13.2 | 901; 752 | The collector still ran dozens of times |
 | **A floor of 128 MiB from the first moment, and small pages for an idle heap** | **12.8** | **711** | Kept |
