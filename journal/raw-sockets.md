@@ -38,7 +38,7 @@ The mark is a compromise with the demand for no commit: a burst of broadcasts th
 
 ## Kept instances
 
-- **Every turn may wait,** so it runs on a side thread from its start. That is probably why such a turn costs about twice an ordinary one. Starting on the loop and leaving it the thread at the first miss would save that, but needs a change in the watchdog.
+- **Every turn may wait,** so it runs on a side thread from its start. That is probably why such a turn costs about twice an ordinary one in Java. In TypeScript it costs four times as much, since it also runs in no batch. Starting on the loop and leaving it the thread at the first miss would save that, but needs a change in the watchdog.
 - **A rejection that has changed nothing keeps the instance.** Otherwise any stranger whom `onConnect` refuses, or any call with a wrong argument, would close all of a room's sockets.
 - **The host keeps timers' times, and the code keeps their callbacks.** So both languages share one schedule, and tests control it. Keeping Node's own timers and delaying their callbacks would have needed its private fields.
 - **TypeScript's instances get processes outside the pool.** In the pool, another type's endless loop would end them. These processes keep their priority in a slow turn. At first they did not, so a room whose first turn took over 0.6 s would have ended its own process each time. Reading found that, after the same fault had shown with large Yjs documents.
@@ -60,6 +60,8 @@ A method still cannot await a timer of an earlier turn. Running that callback wi
 ## What it costs
 
 [The manual](../docs/raw-sockets.md#speed) has the figures. A raw message has no JSON to parse, no key and no record of one. In their place it reads its socket's row and writes that of the streams.
+
+The aim was at most a tenth more than a call. By the medians it is met, with one exception, but the rounds differ by more than that: single pairs for small messages were up to 26% dearer. **It is missed threefold for a TypeScript turn that asks for `openSockets()`,** because that turn cannot run in a batch. Sending a short list with the turn's inputs, as small cells are sent, should mend that, and was not built.
 
 ## How it was checked
 
