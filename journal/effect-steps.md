@@ -38,3 +38,5 @@ One run on `dev`, with 30 ms to the nearest region, on three cores of a busy mac
 ## What failed
 
 At first the question whether a step is new waited behind the commit of the step before. TypeScript asks one such question at a time, so 1,000 steps side by side took 33 s. Every test passed; only the timing showed it.
+
+`Work` was at first a member of `Effect`. Every effect inherited that name, which hid an application's own class `Work`. It is now within `Effect.Context`.

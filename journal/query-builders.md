@@ -37,3 +37,6 @@ One run each, on three cores of a busy machine. In Java, without a cluster, for 
 
 The bookshop on `dev`, over HTTP, at the median: an order with 1, 100, 1,000 and 4,000 nested transactions took 2.8, 16, 94 and 1,020 ms. The last is slower than its share, which was not explained; the figures above rule out SQLite.
 Its join of three tables took 4 ms for 41 rows, 27 ms for 2,500 and 167 ms for 10,000.
+
+SQL inserts in `bench/kinds`, one pair of runs on a busy machine: 20,148 a second against 15,951 for 02eea3b8, which is 1.26 times and short of the goal of 1.3. Looking each page up once then cut the SQL layer from 31 to 28 µs in `SqlCosts`; `bench/kinds` was not run again.
+That layer is about 30 of a call's 180 µs. A third of it is reading pages again, since a connection passes from object to object.

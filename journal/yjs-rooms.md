@@ -42,3 +42,6 @@ One run each on `dev`, without distance, on three cores of a busy machine, with 
 
 With the largest document every keystroke took a second. A turn that computes for 600 ms has its process lowered in priority for good, and so replaced. That took the document along, and the next turn built it again.
 A turn that loads a large document now keeps its priority, and still has its 5 s.
+
+A tester found three ways round a room's rules. Editors' changes did not pass `onClientCall`. A handshake could store an update with a gap, which showed once another editor filled that, unjudged.
+And in TypeScript the room's own `Y.applyUpdate` of such an update succeeded, though only the copy in memory had it. A room of one's own now refuses every gap. The price is that a client which holds one reconnects until it is filled.

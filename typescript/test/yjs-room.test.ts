@@ -87,3 +87,34 @@ test.for(["note", "kept-note"])("a %s forgets an edit that it has refused", asyn
   expect(await note.call("editSizes")).toEqual([update.length]);
   expect(await bob.isOpen()).toBe(false);
 });
+
+test("onClientCall can refuse an editor's change, as a call that writes", async () => {
+  const guarded = tenure.object<Sheet>("guarded-sheet", "one");
+  await tenure.callAs("viewer");
+  const viewer = await guarded.connect();
+  await tenure.callAs("editor");
+
+  await expect(viewer.sendYjsUpdate(typing("no"))).rejects.toThrow("a viewer may only read");
+  await (await guarded.connect()).sendYjsUpdate(typing("yes"));
+
+  expect(await guarded.call("notes")).toBe("yes");
+});
+
+test.for(["insertion", "deletion"])(
+  "a pasted %s rests on what the room lacks, and is refused",
+  async (kind) => {
+    await tenure.runsPerTurn(1);
+    const author = new Y.Doc();
+    const first = updateOf(author, (notes) => notes.insert(0, "one"));
+    const update = updateOf(author, (notes) =>
+      kind === "insertion" ? notes.insert(3, "two") : notes.delete(0, 1),
+    );
+
+    await expect(sheet.call("paste", { update })).rejects.toThrow("that the room lacks");
+    await (await sheet.connect()).sendYjsUpdate(first);
+    expect(await sheet.call("notes")).toBe("one");
+    await sheet.call("paste", { update });
+
+    expect(notesIn(await sheet.yjsDocument())).toBe(author.getText("notes").toString());
+  },
+);

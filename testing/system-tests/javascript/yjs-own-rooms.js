@@ -61,6 +61,23 @@ async function checkRules(type) {
   assert.equal(notesOf(await roomsOwnCopy(room)), "");
 }
 
+/** A client holds an edit, but not the one that it rests on. No hook could judge it. */
+async function checkGap(room, padding) {
+  const [author, holder] = [new Y.Doc(), new Y.Doc()];
+  const updates = [];
+  author.on("update", (update) => updates.push(update));
+  author.getText("notes").insert(0, "ok");
+  author.getText("notes").insert(2, `rude${" ".repeat(padding)}`);
+  Y.applyUpdate(holder, updates[1]);
+  await closedWith(1013, enter("note", room, "eve", holder));
+
+  const innocent = enter("note", room, "ann");
+  await synced(innocent);
+  Y.applyUpdate(innocent.doc, updates[0]);
+  await until("the first edit", async () => notesOf(await roomsOwnCopy(`note/${room}`)) === "ok");
+  innocent.leave();
+}
+
 /** A slow turn usually costs its process, and with that the document which it has built. */
 async function buildLargeDocument() {
   const [writer, reader] = [enter("sheet", "large"), enter("sheet", "large")];
@@ -94,5 +111,6 @@ async function editThroughHarm() {
 
 await Promise.all([checkRules("note"), checkRules("page")]);
 await closedWith(4400, enter("banker", "no room"));
+await Promise.all([checkGap("small-gap", 0), checkGap("large-gap", 400_000)]);
 await buildLargeDocument();
 await editThroughHarm();

@@ -1,11 +1,14 @@
-import { refusal } from "./running.js";
+import { Rejected } from "../errors.js";
+import { failTurn, refusal } from "./running.js";
 import { type Owner, type Turn, turnOf } from "./turn.js";
 
 /** As much of a `Y.Doc` as is used here. */
 export interface YjsDoc {
   clientID: number;
+  store: { pendingStructs: unknown; pendingDs: unknown };
   transact(work: (transaction: { local: boolean }) => void, origin?: unknown): unknown;
   on(event: "update", listener: (update: Uint8Array, origin: unknown) => void): unknown;
+  on(event: "afterTransaction", listener: (transaction: { origin: unknown }) => void): unknown;
 }
 
 /** The same for the package `yjs`. */
@@ -38,6 +41,7 @@ export class YjsCopy {
       this.doc.clientID = Number(author);
     }
     this.doc.on("update", (update, origin) => origin === this || this.#save(update));
+    this.doc.on("afterTransaction", ({ origin }) => origin === this || this.#refuseGaps());
     owner.beforeMethod = () => this.isOutdated() || this.catchUp();
   }
 
@@ -63,6 +67,14 @@ export class YjsCopy {
       // It would also give up its client id on meeting what the room has written before.
       transaction.local = true;
     }, this);
+  }
+
+  /** Yjs puts aside what rests on something missing. Only this copy would ever have that. */
+  #refuseGaps(): void {
+    if (this.doc.store.pendingStructs || this.doc.store.pendingDs) {
+      this.retire();
+      throw failTurn(new Rejected("bad_update", "an update rests on another that the room lacks"));
+    }
   }
 
   #save(update: Uint8Array): void {

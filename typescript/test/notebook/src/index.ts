@@ -1,4 +1,5 @@
 import {
+  type ClientCall,
   type Connection,
   type Integer,
   keepsInstance,
@@ -46,6 +47,10 @@ export class Sheet extends YjsRoom {
     };
     while (usedMillis() < millis);
     return process.pid;
+  }
+
+  paste({ update }: { update: Uint8Array }) {
+    Y.applyUpdate(this.document(Y), update);
   }
 
   embed({ bytes }: { bytes: Integer }) {
@@ -99,6 +104,15 @@ export class Note extends YjsRoom {
 
   erase() {
     this.deleteObject();
+  }
+}
+
+/** It has no onEdit, and lets a viewer only read. */
+export class GuardedSheet extends Sheet {
+  protected override onClientCall({ isReadOnly }: ClientCall) {
+    if (!isReadOnly && this.caller()?.subject === "viewer") {
+      throw new Rejected("a viewer may only read");
+    }
   }
 }
 

@@ -90,10 +90,10 @@ public interface Effect {
                 return true;
               });
     }
-  }
 
-  /** A step that has no result. */
-  interface Work {
-    void run() throws Exception;
+    /** A step that has no result. */
+    interface Work {
+      void run() throws Exception;
+    }
   }
 }

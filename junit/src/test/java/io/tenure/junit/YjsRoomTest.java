@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.api.Caller;
+import io.tenure.api.ClientCall;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
 import io.tenure.api.Effect;
@@ -73,6 +74,28 @@ class YjsRoomTest {
     public void shout(boolean byEffect) {
       var _ = byEffect ? startEffect(new Shout()) : (Object) emit("hello");
     }
+  }
+
+  public static class Guarded extends YjsRoom {
+    @Override
+    protected void onClientCall(ClientCall call) {
+      if (!call.isReadOnly() && caller().orElseThrow().subject().equals("viewer")) {
+        throw new Rejected("a viewer may not use " + call.method());
+      }
+    }
+  }
+
+  @Test
+  void theRoomHasOnlyOnClientCall_thatJudgesEachEditAsAWrite() {
+    var room = tenure.callAs("viewer", Map.of()).object(Guarded.class, "x");
+    String viewer = room.connect();
+    tenure.callAs("editor", Map.of());
+
+    assertThatThrownBy(() -> room.sendYjsUpdate(viewer, typing(1, "refused")))
+        .hasMessage("a viewer may not use onEdit");
+    room.sendYjsUpdate(room.connect(), typing(2, "saved"));
+
+    assertThat(textOf(room.yjsDocument())).contains("saved").doesNotContain("refused");
   }
 
   @Test

@@ -19,6 +19,7 @@ public final class ClientCalls {
     byMethod.put(WebCalls.WRITE, new ClientCall("onRequest", false));
     byMethod.put(ObjectType.CONNECT_HOOK, new ClientCall("onConnect", true));
     byMethod.put(ObjectType.RAW_CONNECT_HOOK, new ClientCall("onConnect", false));
+    byMethod.put(ObjectType.EDIT_HOOK, new ClientCall("onEdit", false));
   }
 
   /**

@@ -10,7 +10,8 @@ import java.util.function.Supplier;
 /**
  * An object of an application's type that is a Yjs room: its own instance, and a document beside
  * that. They share each turn. An editor's call goes to the document, and then to {@code onEdit} if
- * it has changed anything. So a room without that hook runs none of its own code for an edit.
+ * it has changed anything. So a room with neither that hook nor {@code onClientCall} runs none of
+ * its own code for an edit.
  */
 public final class RoomInstance implements ObjectType.Instance {
   /** Objects that are no rooms have no field for this. */

@@ -80,6 +80,10 @@ final class UserType implements TypeServices {
       methods.put(
           hookName, new UserMethod(name, type, Signatures.HOOKS.get(CONNECT_HOOK), hookName));
     }
+    if (documents != null && methods.containsKey(CLIENT_CALL_HOOK)) {
+      methods.put(
+          EDIT_HOOK, new UserMethod(name, type, Signatures.HOOKS.get(EDIT_HOOK), EDIT_HOOK));
+    }
     if (instanceLife.isKept()) {
       methods.put(TIMER, KeptJavaObject.timerMethod(name));
     }

@@ -29,6 +29,12 @@ final class EmbeddedYjs extends Yjs {
     return FIELD_PREFIX + name;
   }
 
+  /** What waited in the document would show later, without {@code onEdit} having judged it. */
+  @Override
+  boolean refusesGapsIn(Optional<Boolean> isEdit) {
+    return true;
+  }
+
   @Override
   void announce(byte[] event) {
     super.announce(event);

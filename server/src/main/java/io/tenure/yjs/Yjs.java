@@ -129,6 +129,11 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs {
     return name;
   }
 
+  /** Whether what a client sends is refused if it rests on something missing. */
+  boolean refusesGapsIn(Optional<Boolean> isEdit) {
+    return isEdit.orElse(false);
+  }
+
   /** Adds an update, or the {@linkplain Messages#notice notice} of a large one, to the events. */
   void announce(byte[] event) {
     emit(event);
@@ -247,7 +252,7 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs {
       update.chunkKeys().forEach(staged::remove);
       return;
     }
-    if (isEdit.orElse(false)) {
+    if (refusesGapsIn(isEdit)) {
       requireAllOf(update.needs(), known.state());
     }
     keepLife();
@@ -283,7 +288,7 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs {
     dropKnownDeletions(sent);
     MergedUpdates known = outlineWith(updates.all().values());
     if (known.add(sent.outline())) {
-      if (isEdit.orElse(false)) {
+      if (refusesGapsIn(isEdit)) {
         requireAllOf(new StateVector().addNeedsOf(ByteString.copyFrom(update)), known.state());
       }
       store(update);

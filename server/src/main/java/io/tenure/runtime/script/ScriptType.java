@@ -133,6 +133,9 @@ final class ScriptType implements TypeServices {
     for (String hook : ClientCalls.impliedHooks(methods::containsKey)) {
       add(hook, "onConnect", /* isReadOnly= */ false);
     }
+    if (documents != null && methods.containsKey(CLIENT_CALL_HOOK)) {
+      add(EDIT_HOOK, "onEdit", /* isReadOnly= */ false);
+    }
     if (instanceLife.isKept()) {
       add(TIMER, TIMER, /* isReadOnly= */ false);
     }
