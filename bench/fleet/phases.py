@@ -79,12 +79,11 @@ class _Step:
         return max(by_cores, calls * _PACKETS_FOR_A_CALL / self.options.most_packets / self.edges)
 
     def _shares(self, during: Span) -> list[str]:
-        """Of the cores of the machines that are only edges, and of the other servers'."""
-        samples = self.packs.series("samples.jsonl", during, 1)
-        groups = [
-            usage.shares([(m, each) for m, each in samples.items() if m.server_roles and (m.server_roles == ["edge"]) == edges], self.inventory)
-            for edges in (True, False)
-        ]
+        """Of the cores of the sites' computers, of those that have only edges, and of the other servers'."""
+        samples, servers = self.packs.series("samples.jsonl", during, 1), self.inventory.servers
+        others = {m.host for m in servers if m.server_roles != ["edge"]}
+        sites = {m.host for m in servers if m.is_site} - others
+        groups = [usage.shares(samples, hosts) for hosts in (sites, {m.host for m in servers} - sites - others, others)]
         return ["; ".join(f"{100 * share:.0f}%" for share in column) for column in zip(*filter(None, groups))]
 
     def _reasons(self) -> str:

@@ -1,5 +1,6 @@
 """Samples this machine from outside its processes."""
 
+import contextlib
 import fcntl
 import http.client
 import json
@@ -15,7 +16,7 @@ from collections import Counter
 
 import threads
 import traces
-from place import lines_of, sleep_until, stat_of
+from place import Job, lines_of, sleep_until, stat_of
 
 METRICS_EVERY_SECONDS = 10
 _GET_ADDRESS = 0x8915
@@ -34,7 +35,16 @@ def record(place):
     with open(work / "samples.jsonl", "a", buffering=1) as samples:
         while True:
             sleep_until(int(time.time()) + 1)
-            samples.write(json.dumps(_sample(node.pid(), work, device, disk_before_mib)) + "\n")
+            sample = _sample(node.pid(), work, device, disk_before_mib)
+            samples.write(json.dumps({**sample, "client_ticks": _client_ticks(work)}) + "\n")
+
+
+def _client_ticks(work):
+    ticks = 0
+    for file in [*work.glob("steps/*/load-*.pid"), *work.glob("steps/*/room.pid")]:
+        with contextlib.suppress(OSError):
+            ticks += sum(map(int, stat_of(Job(file.with_suffix("")).pid())[11:13]))
+    return ticks
 
 
 def _device_of(host):

@@ -32,7 +32,7 @@ def scaled(samples, machine, inventory):
     def share(name):
         if name.startswith("packets_") or name == "kib_out":
             return of_network if machine.site_millis else of_computer
-        return 1 if name == "time" or name.startswith("node_") else of_computer
+        return 1 if _is_own(name) else of_computer
 
     return [{name: value * share(name) for name, value in sample.items()} for sample in samples]
 
@@ -59,18 +59,26 @@ def of_machine(machine, samples):
     }
 
 
-def shares(machines, inventory):
-    """Of these machines' cores: the nodes' own code; the kernel and the network; disk; stolen; idle."""
+def shares(samples_by_machine, hosts):
+    """Of these computers' cores, less their clients' part: the nodes' own code; the kernel and the
+    network; disk; stolen; idle."""
+    rises = {}
+    for machine, samples in samples_by_machine.items():
+        for name in {name for sample in samples for name in sample if name.endswith("_ticks")}:
+            if machine.host in hosts:
+                # A node that was not yet running had used nothing.
+                rises[machine if _is_own(name) else machine.host, name] = _rise([s.get(name, 0) for s in samples])
     ticks = Counter()
-    for machine, samples in machines:
-        own = scaled(samples, machine, inventory)
-        for name in {name for sample in own for name in sample if name.endswith("_ticks")}:
-            # A node that was not yet running had used nothing.
-            ticks[name] += _rise([sample.get(name, 0) for sample in own])
-    computing = ticks["node_ticks"] - ticks["node_kernel_ticks"]
+    for (_, name), rise in rises.items():
+        ticks[name] += rise
+    computing, busy = ticks["node_ticks"] - ticks["node_kernel_ticks"], ticks["busy_ticks"] - ticks["client_ticks"]
     rest = [ticks[name] for name in ("disk_wait_ticks", "stolen_ticks", "idle_ticks")]
-    total = ticks["busy_ticks"] + sum(rest)
-    return [each / total for each in (computing, ticks["busy_ticks"] - computing, *rest)] if total else []
+    total = busy + sum(rest)
+    return [each / total for each in (computing, busy - computing, *rest)] if total else []
+
+
+def _is_own(name):
+    return name == "time" or name.startswith(("node_", "client_"))
 
 
 def of_group(usages):

@@ -2,6 +2,7 @@ package io.tenure.bench.room;
 
 import io.netty.channel.EventLoopGroup;
 import io.tenure.bench.check.Ledger;
+import io.tenure.bench.check.WrongAnswer;
 import io.tenure.bench.drive.CpuMeter;
 import io.tenure.bench.drive.Transport;
 import io.tenure.bench.scenario.Errands;
@@ -73,7 +74,7 @@ public final class Wing implements Scenario {
       CpuMeter self = new CpuMeter(Map.of("", ProcessHandle.current().pid()), System::nanoTime);
       try (Poster poster = new Poster(site, errands, room, wrong)) {
         if (index == 0) {
-          poster.fill(script.payloads, settings.history(), 1);
+          fill(poster, script);
         }
         poster.play(script, ordinal -> (ordinal - 1) % count == index);
       }
@@ -83,6 +84,18 @@ public final class Wing implements Scenario {
           text, List.of(audience.report(script.lastOrdinal).put("cores", self.total())), wrong);
     } finally {
       loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
+  }
+
+  private void fill(Poster poster, Script script) {
+    try {
+      poster.fill(script.payloads, settings.history(), 1);
+    } catch (WrongAnswer e) {
+      if (System.nanoTime() < script.startNanos) {
+        throw e;
+      }
+      throw new IllegalStateException(
+          "the other parts began to post before the room had its history: start later", e);
     }
   }
 
