@@ -11,6 +11,7 @@ import io.tenure.bench.scenario.Scenario;
 import io.tenure.bench.soak.Soak;
 import io.tenure.bench.workload.Settings;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 
 /** Plays a workload whose file names a scenario. */
@@ -47,7 +48,8 @@ final class Scenarios {
 
   private static Findings play(Scenario scenario, Cluster cluster)
       throws IOException, InterruptedException {
-    var meters = new Meters(cluster.nodes());
+    // The parts of a room would each ask every node in turn, and be late for their start.
+    var meters = new Meters(scenario instanceof Wing ? List.of() : cluster.nodes());
     Findings findings = scenario.play(cluster.site());
     Map<Figure, Long> changes = meters.changes();
     if (changes.containsKey(Figure.TERMS_BEGUN) && changes.containsKey(Figure.TENANCIES_LOST)) {
