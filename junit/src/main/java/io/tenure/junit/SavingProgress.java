@@ -16,6 +16,16 @@ record SavingProgress(EffectRun.Progress host, LocalCluster cluster)
   }
 
   @Override
+  public CompletableFuture<Boolean> write(ByteString bytes) {
+    return awaited(host.write(bytes));
+  }
+
+  @Override
+  public void startsAgain() {
+    host.startsAgain();
+  }
+
+  @Override
   public EffectSteps steps() {
     return this;
   }

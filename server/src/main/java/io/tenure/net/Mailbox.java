@@ -159,7 +159,7 @@ public final class Mailbox implements Receiver {
 
   private boolean deliverSome() {
     deliverSome(urgent);
-    deliverSome(letters);
+    receiver.receiveTogether(() -> deliverSome(letters));
     if (!droppedFrom.isEmpty()) {
       for (String node : List.copyOf(droppedFrom)) {
         droppedFrom.remove(node);

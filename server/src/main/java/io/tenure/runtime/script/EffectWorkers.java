@@ -93,6 +93,7 @@ final class EffectWorkers {
           case EffectNews.NotRun(var detail) -> outcome = Outcome.notRun(detail);
           case EffectNews.Harm(var detail) -> throw ScriptRun.withoutTrace(new Violation(detail));
           case EffectNews.Evicted() -> {
+            run.progress().startsAgain();
             return null;
           }
         }
@@ -115,6 +116,12 @@ final class EffectWorkers {
         Frame.Builder answer = attempt.frame("step").add(name);
         EffectSteps.await(run.progress().steps().find(name)).ifPresent(answer::add);
         attempt.send(answer);
+      }
+      case "write" -> {
+        var _ =
+            run.progress()
+                .write(in.decoded())
+                .thenAccept(isRead -> attempt.send(attempt.frame("written").add(isRead)));
       }
       case "saveStep" -> saveStep(in.text(), in.utf8(), attempt, run);
       case "print" -> System.out.print(in.text());

@@ -197,7 +197,7 @@ final class ScriptRun {
       case "attachment" ->
           Optional.ofNullable(object.rawSockets().attachmentOf(in.text())).ifPresent(answer::add);
       case "acceptSubprotocol" -> object.acceptSubprotocol(in.text());
-      case "setTimer" -> ((KeptScriptObject) object).timers.set(in.number(), in.number());
+      case "setTimer" -> ((KeptScriptObject) object).setTimer(in.number(), in.number());
       case "clearTimer" -> ((KeptScriptObject) object).timers.clear(in.number());
       case "flush" -> {}
       case "now" -> answer.add(object.now().toEpochMilli());
@@ -217,6 +217,7 @@ final class ScriptRun {
       case "send" -> ScriptCalls.of(object).send(in);
       case "call" -> ScriptCalls.of(object).call(in, answer);
       case "startEffect" -> answer.add(startEffect(in.text(), in.utf8()));
+      case "streamEffect" -> object.streamEffect(in.text());
       case "cancelEffect" -> answer.add(object.cancelEffect(in.text()));
       case "randomId" -> answer.add(object.randomId());
       case "sql" -> ScriptSql.run(object.sql(), in, answer, this::prepareToCopy);
