@@ -67,4 +67,4 @@ Each was made once, with three sites, on three cores of a crowded machine.
 
 ## What was not done
 
-`bench/fleet` knows no sites. Its generators would have to stand at the sites, and it has not been run so. Nothing was measured on separate machines.
+Nothing here was measured on separate machines. [The run through 300 sites](three-hundred-sites.md) came later.

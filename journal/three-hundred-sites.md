@@ -10,3 +10,54 @@ Sites and gateways have run as some dozens of processes on one machine, where pa
 4. Do gateways beat direct links at this size?
 
 The smallest cluster for that has six sites and their clients on each of 50 machines, 30 gateways, and 40 stores. [Twenty-five stores](where-the-time-goes.md) had no room for a slow machine, let alone a lost region.
+
+## The method
+
+The servers are those of `7c6e2ffa`, with TLS and tokens, on virtual machines in five regions that are 30 to 150 ms apart. The sites were 2, 8, 16, 28 or 40 ms from their nearest region, 60 at each distance.
+Each site was a process that believed it had one core. Its clients stood on the same machine, so their packets never passed the machine's tunnel, and the sites are cheaper here than real ones would be.
+Gateways had three cores, and stores four. Each row is one run, on the same 40 million objects and in this order. [docs/results/7c6e2ffa](../docs/results/7c6e2ffa) has the reports, and [another page](where-the-time-goes.md) the table of phases.
+
+Waits are a warm write's, in ms above a floor that includes the site's distance. The median machine's echo was 8 to 11 ms at p99, and under 1.2% of the servers' cores were stolen.
+**No answer was wrong in any run, and both witnesses found every promise held,** the 10 s included. They have few objects, and none that is busy.
+
+| Run | Failed | p50; p99 | Busy cores in the nodes: sites; gateways; stores |
+|---|--:|--:|--:|
+| 400,000 requests and deliveries a second | 0 | 26; 92 | 77; 14; 46 |
+| The same, with a room that began too late | 0 | 26; 91 | |
+| The same, while a host and then a region freeze | **0.18%** | 41; 5,620 | 92; 15; 53 |
+| The same, with the room of 50,000 | 0 | 28; 111 | 81; 14; 45 |
+| 600,000 of each, with a profiler on 18 nodes for 10 s | **0.16%** | 47; 1,966 | 89; 16; 61 |
+
+## The answers
+
+| | Target | Measured | |
+|---|---|---|---|
+| Success | 99.99% | 100% | Met |
+| A warm write's p99 | 60 ms | 92 ms | **Missed** |
+| Packets between nodes at a site, in and out | 1.5 for a write | 1.04 for a request of this mix, deliveries included | See below |
+| The room's p99 | 300 ms | 221 ms, and 120 at the median | Met |
+| The others' p99 beside it | 60 ms | 111 ms | **Missed** |
+| A frozen host's 48,000 objects | back in 10 s, and none fails | half after 5.2 s and all after 7.0 s. None failed, and the others' p99 was 261 ms | Met |
+| A frozen region's 400,000 objects | the same | half after 6.3 s and all after 11.5 s. 80,000 requests failed | **Missed** |
+
+- **Packets.** We ran no load of writes alone. If all of the sites' packets are charged to the 60% that are writes, it is 1.73. A gateway has 2.1 for a request, and the stores as many. No site lost a gateway in the steady run.
+- **The room** had a million deliveries a second, and cost the sites four cores. It added no packet between nodes that we could see. Its listeners joined in 20.6 s. The machines' clocks were set just before, and the echo found them within 24 ms, which includes the sites' one-sided delay.
+- **The failures were not those of the lost objects.** They were [busy callers of a few full hosts](bugs/one-full-host-fails-its-busiest-callers.md) in the regions that took over. The same happened at 600,000 with no fault, so that is the cluster's limit, at about 70% of the stores' cores.
+- **Most of the cost is fixed.** From 400,000 to 600,000, a further request cost 63 µs at a site, 9 at a gateway and 75 at the stores. That leaves 0.17 cores for each site, 0.35 for each gateway and 0.4 for each store, which probably pay for their beats.
+- **Shares still moved** in a level cluster: a transfer was under way a minute into the storing, and table readers took up to 0.6 cores on some stores in the steady runs. In the last run's profile, scanning shares was 1.5% of the stores' CPU.
+
+## What 1,000 small machines would meet first
+
+These are estimates from the runs above, for machines of one core. [Such a machine](many-machines.md#a-thousand-machines) was full at 12,000 packets a second.
+
+1. **The gateways.** A region uses one for every ten sites, whatever its cores. Each had 28,500 packets a second, and kept 1.7 cores busy. With 130 stores in a region in place of eight, its links to them would carry 100 calls a second each, and hardly any would share a packet.
+2. **One slow host.** Of 40 stores, one gave 43% of the slowest writes. Among 650, some will always have lost half of their core, and [that failed a region's calls](where-the-time-goes.md#what-limited-3b49e20f).
+3. **The sites' own clients.** A site would have 1,400 packets a second towards its gateway, and about 8,000 with its clients. That fits, with little room for the big room.
+
+## What failed, and what was not run
+
+- **The first run with the room has no result for the room.** Each of its 50 parts read all 370 nodes' metrics in turn before it began, and was too late. They no longer do.
+- **Gateways were not compared with direct links** at this size. [One machine has that comparison](gateways.md).
+- No site or gateway was frozen by itself. The frozen region's six gateways were, and its 60 sites went on through other regions.
+- The run with 30 edges on 224 cores was not repeated on this commit.
+- These runs held 288 core-hours.

@@ -3,7 +3,35 @@
 The main job at its full size: `peak-cluster`, which is 400,000 requests and as many deliveries a second, to 40 million objects in five regions, with TLS and tokens.
 [`bench/fleet`](../bench/fleet/README.md#where-the-time-goes) prints the figures of the table, and defines its columns.
 
-## The questions
+There are two tables. The newer one is of [the run through 300 sites](three-hundred-sites.md), on better machines and more of them, so the two do not show what the code gained.
+
+## The table, for 7c6e2ffa
+
+There were 300 sites, 30 gateways of three cores, and 40 nodes of four cores that were host and store. Six sites and their clients shared each of 50 machines of seven cores.
+It is one run, with 30 s of warming up and 40 s measured. **No request failed or was retried,** every answer was right, and both witnesses found every promise held.
+The hypervisor withheld 0.5% of the servers' cores. Beside the load, a bare echo within a region took 2.1 ms at the median, and 7.7 ms at p99 on the median machine.
+
+The shares are of the cores up to the 90%: of the sites' machines without their clients, of the gateways', and of the stores'. For the two kinds of single write, half, 90% and last are what so many generators' own figure stayed within.
+
+| Phase | Limit | Half | 90% | Last | Computing | Sending | Disk | Stolen | Idle | Waiting for | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|---|
+| Start, until a node is ready | 1.6 s | 43.1 s | 44.3 s | 49.1 s | 58; 19; 19% | 22; 11; 17% | 0% | 1; 1; 0% | 19; 69; 63% | The founding, 37% of the time; the first shards, 29%; the process to listen, 23% | A slower machine: the last site's was 89% busy starting six JVMs, with 8% stolen |
+| Storing 40 million objects, in 59 million writes | 17 s | 449 s | 485 s | 501 s | 13; 8; 24% | 16; 30; 40% | 0; 0; 1% | 1; 1; 2% | 70; 61; 33% | Of a call's 492 ms: between site and host, with the lookup and a second attempt, 45%; its lease, 30%; distance, 16%; the commit, 8% | Waiting for others: the last tenth were in regions e and d, on machines no busier than the rest. Region e is the farthest from any other, and each generator has only 1,440 calls open |
+| Warm-up: 2 million objects are read, and 240,000 sockets open | 0.6 s | 16.3 s | 17.1 s | 18.3 s | 27; 8; 22% | 18; 30; 26% | 0% | 0; 1; 1% | 55; 61; 51% | Of a call's 254 ms: its lease and its state, 53%; the reply's release, 18%; between site and host, 17%; distance, 11% | Distance: 60% of the last tenth were in region e. The very last machine was 73% busy, against 51% |
+| 40 s of load, until the last answer | 40.2 s | 40.4 s | 40.4 s | 40.5 s | 17; 11; 22% | 18; 48; 38% | 0; 0; 1% | 0; 1; 0% | 64; 41; 39% | Of a call's 90 ms: distance, 66%; between site and host, 21%; the commit, 6%; the reply's release, 5% | Distance. There is no tail |
+| The typical warm write: **26 ms** above its floor | 3.3 ms | 26 ms | 29 ms | 30 ms | | | | | | Between site and host, 16.7 ms; the host's queue, 0.3; the turn, under 0.1; the commit, 7.6 | |
+| The slowest 1%: over **92 ms** | 3.3 ms | 75 ms | 116 ms | 148 ms | | | | | | Between site and host, 66 ms; the host's queue, 24; the commit, 35 | A slower machine with more work: 43% passed one of the 40 stores. It was 78% busy against 58%. Its serving threads took a quarter more for the same calls, and its table readers half a core, probably for moving shares |
+
+The limits are counted [as for the older table](#the-table-for-3b49e20f), with 80 machines that have edges. The load would need 22 cores. The nodes used 137: 77 at the sites, 14 at the gateways and 46 at the stores.
+
+**So the machines mostly wait or send, and nothing is within twice its limit but the open loop.** This is what stands in the way:
+
+- **A write waits for company.** A site's machine and a gateway have idle cores, and two bare hops take 4.4 ms. The other 12 ms between site and host are mostly the beats on which calls share packets, on four legs. We did not time the legs one by one.
+- **Shorter beats would need packets that these machines do not have.** The network's one thread is already 62% busy on a gateway and on a store, which both spend far more on sending than on computing.
+- **The tail is one machine's.** Nothing moves calls off a store that is only somewhat slower than the others, until it is overloaded, and [then too little](bugs/one-full-host-fails-its-busiest-callers.md).
+- **Storing waits for round trips.** With 72,000 calls open and 0.5 s for each, it cannot pass 150,000 a second. A new name takes two attempts and a lease, and hosts refused some when more were waiting.
+
+## The questions for 3b49e20f
 
 One machine of 32 cores carries a quarter of that load, and has no network between its nodes. So it cannot answer these:
 
@@ -37,7 +65,7 @@ The limits are counted so:
 - **The load** has its length, and one round trip. At 55 µs it would need 22 cores. The nodes used 77, and their machines 143.
 - **A write** needs two round trips within a region, of 2 ms each, and half a millisecond to sync.
 
-## Pushing it
+## Pushing 3b49e20f
 
 [docs/results/3b49e20f](../docs/results/3b49e20f) has the reports. Each row is one run on the same objects, in this order. Waits are a warm write's, in ms above the floor.
 
@@ -53,7 +81,7 @@ So it broke between 200,000 and 400,000, and we tried no higher rate. More edges
 **The faults** fell on a cluster that was already failing 3% of its requests, all in region c, where three stores had lost a third to a half of their cores. A frozen host had 87,000 active objects: half were back after 10.9 s, and over 1% timed out.
 Frozen region c had 400,000: half were back after 11.0 s, and the last after 21.2 s. Its generators were up to 4.7 s late. No answer was wrong.
 
-## What limits it
+## What limited 3b49e20f
 
 1. **One slow host fails its region's calls.** With two of its four cores stolen, a store served 6,000 to 7,000 calls a second of its 16,000, run after run, while each of its neighbours had a core to spare. It handed over at most some hundred objects a second, of 80,000.
    The hosts refused next to nothing. Each of the region's edges refused 10,000 to 21,000 calls a second beside the 8,000 to 12,000 that it served, and refused calls came back at once.

@@ -1,0 +1,33 @@
+# One full host fails its busiest callers
+
+This is open. It was seen [through 300 sites](../three-hundred-sites.md) with the servers of `7c6e2ffa`, and [on bad machines](../where-the-time-goes.md#what-limited-3b49e20f) with those of `3b49e20f`. No test shows it. It loses nothing, and gives no wrong answer.
+
+## What happened
+
+At 400,000 requests a second, region c froze for 35 s, and regions b and d took most of its objects. Then 80,000 requests failed after 15 s of refusals. Of the 50,000 writes among them, 48,000 were to objects that the fault had not touched.
+No call to a dormant object or a new name failed. At 600,000 a second, 39,000 requests failed in the same way with no fault.
+
+## What the records show
+
+- **A few hosts were overloaded, and their neighbours were not.** Twenty seconds after the freeze, only one of region b's eight hosts still reported pressure. It was the slowest machine, and had been 78% busy before any fault.
+  From then on, at intervals of ten seconds, its pressure was 547, 11, 953 and 765, while the other seven reported 0. It kept its objects, and handed over 38 a second.
+- **That host refused nothing.** Its region's sites refused 14,000 to 31,000 calls a second, retries included. It served 12,300 a second, and the few hundred a second that failed were about 3% of that.
+- **The failures were few callers'.** Ten seconds held 1,547 failures of one generator and none of three others. A generator's busiest object gets about 200 calls a second, over one socket.
+- **Retries cost the full host more.** It made up to 1,400 key lookups a second, and its neighbours under 120.
+- In region d, three hosts had the same for 10 to 20 s, and recovered.
+
+## The likely cause
+
+This is from reading `AdmissionController` and `ConcurrencyLimit`, and no run has confirmed it.
+
+1. Each of the 60 sites has a limit of its own for the host. All halve in a second while it reports pressure, and grow up to fourfold when it does not, all at once. The swings of its pressure suggest that they overshoot together, so the host is idle for part of the time.
+2. A socket's later calls wait behind its first. If that is overdue after 400 ms, all are refused together, and all come back. A busy socket's line also gets an eighth of a light line's places. So the whole shortfall lands on the busiest sockets, which never catch up.
+3. Nothing removes the shortfall. The host is not slow enough to be relieved, and most of a core of its machine was idle.
+
+Rule 7 of [flow control](../../docs/flow.md) means the second point: a flood waits behind itself. The fault is that a host stays 3% short for 45 s beside seven that have room.
+
+## What might mend it
+
+A host that has reported pressure for some seconds should give shares to neighbours that report none. That removes the shortfall, whoever bears it. A later commit lets a write whose key is seconds old wait in a line of its own, which may spread the failures. It has not run at this size.
+
+Until then, size stores so that the slowest has room after the loss of a region.
