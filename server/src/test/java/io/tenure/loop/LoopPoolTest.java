@@ -141,11 +141,48 @@ class LoopPoolTest {
           () -> {
             Thread sender = Thread.currentThread();
             second.execute(() -> same.complete(sender.equals(Thread.currentThread())));
+            // A thread that had been woken for it would get there first.
+            LockSupport.parkNanos(200_000);
           });
       kept += same.join() ? 1 : 0;
     }
 
     assertThat(kept).isGreaterThan(500);
+  }
+
+  @Test
+  void aLoopGoesFirst_itPassesOneThatWasReadyEarlier_unlessItsLastTurnWasLong() {
+    var own = new LoopPool("one", 1);
+    try (var sender = own.newLoop();
+        var usual = own.newLoop();
+        var hurried = own.newLoop()) {
+      hurried.goFirst();
+      int passedAfterBrief = 0;
+      int passedAfterLong = 0;
+      for (int i = 0; i < 100; i++) {
+        passedAfterBrief += passesAfterTurnOf(0, sender, usual, hurried) ? 1 : 0;
+        passedAfterLong += passesAfterTurnOf(1_000_000, sender, usual, hurried) ? 1 : 0;
+      }
+
+      assertThat(passedAfterBrief).isGreaterThan(50);
+      assertThat(passedAfterLong).isLessThan(50);
+    }
+  }
+
+  private static boolean passesAfterTurnOf(long turnNanos, Loop sender, Loop usual, Loop hurried) {
+    var hasPassed = new CompletableFuture<Boolean>();
+    var usualHasRun = new CompletableFuture<Void>();
+    hurried.execute(
+        () -> {
+          LockSupport.parkNanos(turnNanos);
+          sender.execute(
+              () -> {
+                usual.execute(() -> usualHasRun.complete(null));
+                hurried.execute(() -> hasPassed.complete(!usualHasRun.isDone()));
+              });
+        });
+    usualHasRun.join();
+    return hasPassed.join();
   }
 
   @Test
@@ -245,6 +282,19 @@ class LoopPoolTest {
       } finally {
         release.release();
       }
+    }
+  }
+
+  /** A pool of one loop has no lookout, and never a second thread. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void theOnlyThreadNeverRests_itStillNoticesSockets() throws IOException {
+    try (var echo = new Echo(new LoopPool("busy", 1))) {
+      var enough = new CompletableFuture<Void>();
+      echo.loop.execute(() -> keepBusy(echo.loop, enough, 0));
+
+      exchangeWith(echo, echo);
+      enough.complete(null);
     }
   }
 

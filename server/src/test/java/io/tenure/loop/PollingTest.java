@@ -37,6 +37,20 @@ class PollingTest {
     assertThat(polling.deadlineNanos(farNanos)).isEqualTo(farNanos);
   }
 
+  @Test
+  void workIsDueBeforeTheBeat_itWaitsForThatOnlyWithinAThirdOfAMillisecond() {
+    deadlines.expectBeat(beatNanos);
+
+    deadlines.add(beatNanos - 100_000);
+    assertThat(deadlines.nextNanos()).isEqualTo(beatNanos);
+    assertThat(deadlines.isBeatJustAfter(beatNanos - 100_000)).isTrue();
+
+    deadlines.add(beatNanos - 333_333);
+    assertThat(deadlines.nextNanos()).isEqualTo(beatNanos - 333_333);
+    assertThat(deadlines.isBeatJustAfter(beatNanos - 333_333)).isFalse();
+    assertThat(deadlines.isBeatJustAfter(beatNanos)).isFalse();
+  }
+
   private Polling polledOnce(Senders senders) {
     long nowNanos = beatNanos - SHORT_PERIOD_NANOS / 2;
     var polling = new Polling(socket, nowNanos);

@@ -2,6 +2,7 @@ package io.tenure.runtime.scheduling;
 
 import static io.tenure.runtime.TestObject.returned;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.tenure.loop.LoopPool;
 import io.tenure.net.Echo;
@@ -14,6 +15,7 @@ import java.util.concurrent.BrokenBarrierException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.condition.OS;
 @Timeout(120)
 class HostLoopsTest {
   private static final int LOOPS = 3;
+  private static final int MOST_BLOCKED_TURNS = 50;
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   private final LoopPool pool = HostLoops.newPool("serve", LOOPS + 1, Runnable::run);
@@ -77,14 +80,26 @@ class HostLoopsTest {
   void aTurnBlocksTheThreadOfTheSockets_theyAreStillServed() throws IOException {
     var release = new Semaphore(0);
     try (var echo = new Echo(pool)) {
-      var begun = new CompletableFuture<Thread>();
-      loops.get(0).run("blocking", () -> block(begun, release), _ -> {}, () -> {});
+      int turns = 0;
+      while (!blocksThreadOf(echo, "blocking " + turns++, release)) {
+        assertThat(turns).as("turns that got another thread").isLessThan(MOST_BLOCKED_TURNS);
+      }
 
-      begun.join();
       assertThat(echo.exchange(7)).isEqualTo(7);
     } finally {
-      release.release();
+      release.release(MOST_BLOCKED_TURNS);
     }
+  }
+
+  private boolean blocksThreadOf(Echo echo, String kind, Semaphore release) {
+    var ofSockets = new CompletableFuture<Thread>();
+    var begun = new CompletableFuture<Thread>();
+    echo.loop.execute(
+        () -> {
+          ofSockets.complete(Thread.currentThread());
+          loops.get(0).run(kind, () -> block(begun, release), _ -> {}, () -> {});
+        });
+    return begun.join().equals(ofSockets.join());
   }
 
   @Test
@@ -92,24 +107,35 @@ class HostLoopsTest {
   void aMethodIsSlowNowAndThen_socketsAreServedWhileItRuns_beforeTheWatchdogWouldAct()
       throws IOException {
     try (var echo = new Echo(pool)) {
-      var served = new CompletableFuture<Void>();
-      HostLoop loop = loops.get(0);
-      Supplier<Outcome> slow =
-          () -> {
-            long begunNanos = System.nanoTime();
-            exchangeWith(echo);
-            if (System.nanoTime() - begunNanos < Watchdog.TICK_NANOS / 2) {
-              served.complete(null);
-            }
-            return returned("null");
-          };
-      loop.every(Duration.ofMillis(30), () -> loop.run("slow", slow, _ -> {}, () -> {}));
-
-      assertThat(served).succeedsWithin(PATIENCE);
+      var inARow = new AtomicInteger();
+      var turns = new AtomicInteger();
+      // A method that has been slow before would run aside. Once, a spare thread may be in time.
+      await()
+          .atMost(PATIENCE)
+          .pollInterval(Duration.ofMillis(10))
+          .until(
+              () -> {
+                boolean isServed = isServedDuringATurn(echo, "slow " + turns.incrementAndGet());
+                return inARow.updateAndGet(before -> isServed ? before + 1 : 0) == 5;
+              });
     }
   }
 
-  private static synchronized void exchangeWith(Echo echo) {
+  /** Whether the turn still had its loop when the socket answered. */
+  private boolean isServedDuringATurn(Echo echo, String kind) {
+    HostLoop loop = loops.get(0);
+    var hasLoop = new CompletableFuture<Boolean>();
+    Supplier<Outcome> slow =
+        () -> {
+          exchangeWith(echo);
+          hasLoop.complete(loop.isOn(Thread.currentThread()));
+          return returned("null");
+        };
+    loop.run(kind, slow, _ -> {}, () -> {});
+    return hasLoop.join();
+  }
+
+  private static void exchangeWith(Echo echo) {
     try {
       echo.exchange(7);
     } catch (IOException e) {
