@@ -51,6 +51,28 @@ The simulation and torture ran before the beat moved to the link.
 
 **The 9.6 s of a region that was cut off did not come back.** The same command gave 4.2 s. Much else has changed since, so its cause stays unknown.
 
+## A tester's runs
+
+Somebody who had written none of this read it for ways to break its promises, and found two. Each was shown by a test before it was mended, and neither showed on real processes.
+
+- **A late report of presence removed newer sockets.** A direct link keeps the order of all that a lane sends, but two ways do not. A room emptied while its gateway stalled, and opened again by another way. The old subscription's last report then overwrote the new one's.
+  The owner now goes by the order in which it started the subscriptions. The simulation's storms had judged presence only at their end, and a room that returns to its gateway says everything again.
+- **An event over 64 KiB went to a gateway once for each lane.** It filled its bundle, so no further subscription could join it. For 100 lanes, 1 MiB became 100 MiB on a link that is reset at 128 MiB.
+  Large direct messages and raw broadcasts still go once for each lane.
+
+Then four runs on real processes sent their load through the sites: keyed and unkeyed writes, reads, sockets' calls, direct messages, presence, raw sockets, both kinds of stream, slow readers, and Yjs where there were no tokens. The script is not in the repository.
+Two runs added results of 8 to 12 MiB and events of up to 1.9 MB. Gateways, sites, hosts and regions were killed, frozen and cut off, and objects moved.
+
+| Run | Cores | Writes | Events received | Longest wait in a fault, s |
+|---|--:|--:|--:|--:|
+| Three sites, before the two fixes | 3 | 15,083 | 49,223 | 3.1 |
+| Three sites, TLS and tokens, a room of 600 | 3 | 25,309 | 584,760 | 4.4 |
+| `dev --sites 6`, a room of 1,500 | 8 | 14,469 | 758,564 | 3.2 |
+| Three sites, a room of 300 | 3 | 16,164 | 231,608 | **10.1** |
+
+Nothing was lost, doubled, reordered or answered wrongly. The waits leave out those at an edge that was itself down or cut off. In the last run all three sites restarted together, and seven joins then took just over 10 s.
+While their JVMs started, the regions' edges answered within 0.45 s. The first site was ready 12 s after its start, and took the whole load. Its median wait was 6 s, and fell steadily to 0.2 s over 14 s. So the cluster was not the limit, and a cold site that is short of cores probably was. No profile was taken.
+
 ## What routing costs an edge in a region
 
 Such an edge never meets a gateway's code, apart from one comparison for each parcel of replies. In a profile of `peak` at its full rate, routing, rooms and mailboxes had 6.7% of the samples, or about 5.7 µs, and lookups of homes 2.6%.

@@ -503,7 +503,20 @@ Of 96,664 requests none was lost, doubled or answered wrongly, and all sockets s
 | A minute later | 0.4 to 0.5 | 0.6 to 0.7 |
 
 So the waits at the start have nothing to do with sites. They are those of [a cold cluster with too few cores](late-hosts.md). The later ones were mostly at the restarted sites, which took 32 to 48 s to start on the cores that all shared, and then met their clients' backlog cold. The recorder was itself up to 2.4 s late.
-That points at the cores too, but no run has yet given the sites cores of their own, which would show it.
+That points at the cores too.
+
+**On eight cores of their own the waits did not come back.** The same load and faults ran in two parts, the second with `--secure`, and both kept every promise through 86,680 requests.
+
+| Longest owed wait, s | |
+|---|--:|
+| Warming up, in each part | 2.5; 6.3 |
+| `sites-restart` | 0.7 |
+| `gateway-killed` | 0.7 |
+| `gateway-frozen` | 1.3 |
+| `gateway-loses-hosts` | 1.0 |
+| `gateways-frozen` | 1.3 |
+
+[Another load on three cores](gateways.md#a-testers-runs) broke the 10 s again, and only at the sites that had just started.
 
 ## A run on the new data path
 
