@@ -39,7 +39,7 @@ Versions ran in turns of 0.1 s on the same cores, mostly in one JVM. Identical v
 | The prefetcher also fetches arguments and a range's last row, and serves a single call | none measured | none |
 | **All of them** | **0.90 to 0.96 without pauses; 0.93 to 1.02 with them** | **−750** |
 
-One hot counter at 60,000 writes a second took 4.6 to 4.9 µs a write, beside 5.0 to 5.2.
+An active counter takes 680 B, beside 679. One hot counter at 60,000 writes a second took 4.6 to 4.9 µs a write, beside 5.0 to 5.2.
 A log whose cache has been trimmed now needs a load a little more often, since its last range may be short: 4 times in 400,000 calls of the mix, where it had been none.
 
 `JsonHash` is a second reader of JSON, which [an earlier attempt](a-call-at-the-host.md) had rejected. But it replaces the walk over Jackson's tokens, and decides nothing about which arguments are taken. `JsonHashTest` compares the two on damaged input too.
