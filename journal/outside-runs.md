@@ -558,4 +558,6 @@ Those marked *cut* were ended once their faults were over, so only their waits w
 So the 15.8 s of 483021a1 did not come again in the first run, and its record is gone. That its waits had the causes which were found is an inference from their time, 16 s before the freeze.
 The first three changes alone did not shorten the longest wait. Busy objects were served, but writes then waited as long behind transactions and their retries. The profiler itself makes a starved node much slower, as the two pairs show.
 
+The same command kept every promise at f9dac4ce too, through 714,016 requests on nine cores. That commit has the compilers at their usual priority again, and its longest owed wait was 6.3 s.
+
 Torture's seed 77101 with `slow-disk,power-loss` passed once with all the changes, on three cores, with a longest wait of 7.9 s.

@@ -1,12 +1,12 @@
 # The round that halves the cost of a request
 
-This page says where the round stands, and what comes next. The goal is half of 02eea3b8's CPU for a request, a p99 of 12 ms above the floor, and a lost region back in 5 s. **None of those is met yet.** [The benchmarks](../BENCHMARKS.md#this-release) have the current figures.
+This page says where the round stands, and what comes next. The goal is half of 02eea3b8's CPU for a request, a p99 of 12 ms above the floor, and a lost region back in 5 s. **None of those is met yet,** though the first two are near. [The benchmarks](../BENCHMARKS.md#this-release) have the current figures.
 
 ## Wrong answers
 
 The known ones are mended: [named calls](named-calls.md), [presence](presence-as-saved-work.md), [declared defaults](declared-defaults.md), [recorded shapes](recorded-shapes.md), [old keys](old-keys.md), [SQL's deleted rows](sweeping-sql-pages.md) and [the rest](../CHANGELOG.md).
 
-The new data path brought bugs of its own. All of these are mended, and none was in a release.
+The new data path and the new features brought bugs of their own. All of these are mended, and none was in a release.
 
 | Bug | Found by |
 |---|---|
@@ -15,13 +15,19 @@ The new data path brought bugs of its own. All of these are mended, and none was
 | An activation missed that its type's code had been replaced under one version, so a reader's call could run | the suite |
 | An exception in a pipelined request stopped an edge's loop from answering | a tester |
 | The stricter rule for mapped types dropped an optional member's default without a word | two readers. The last fix has had no tester |
+| A kept instance's timer ran and wrote although its turn had been rejected, or was only a read | a tester |
+| A raw socket's messages applied after `closeSocket`, and its client saw state go back after an operator's restore | a tester |
+| Yjs edits passed by `onClientCall`, and an update with a gap by `onEdit`. In TypeScript such an update of the room's own got 200, and was never saved | a tester |
+| A late report through a gateway removed newer sockets from presence | a tester, by reading |
+| A TypeScript effect that started again wrote its stream's first bytes twice | its author |
 
 No run lost an acknowledged write. These are left:
 
 - Work that 02eea3b8 left half done pays once more after the upgrade if it passes state that has changed, or a time from an independent `@ReadOnly` call. That release paid in every attempt there, and stored nothing to match.
 - Two kinds of retry from the first format [cannot be linked to their keys](../docs/guarantees.md#assumptions).
 - A keyed read still settles an unused name's home. A presence hook that calls independently is slow in a crowd.
-- Nobody has gone through the known issues under "Crashes and security" and "Other broken promises".
+- The known issues under "Crashes and security" and "Other broken promises" have been read for lost data and wrong answers, but none was worked on.
+- A timer that a reader's raw message has set may write. That is documented, and not prevented.
 - Scripts written for 02eea3b8 no longer set up if they start an empty node without its cluster's id, or pass `now()` to an unnamed call. Their copies in `checks/defects` were changed for that.
 
 ## Tests that have become weaker
@@ -34,7 +40,7 @@ Many new tests were not seen to fail without their change. Second readers called
 - The schedules [excuse one more wait](bugs/schedule-demands-progress-past-a-lost-floor.md), a little more widely than the gate's rule.
 - [The bound on late alarms](bugs/alarm-test-passes-by-its-seed.md) after a crash holds for the median of many seeds, in place of one seed.
 - `StarvationTest` stubs its probe, `SlowLeaderTest` allows a detour of the lead, and `GatheringOutboxTest` lets a receiver that throws lose the rest of its parcel.
-- `BankStormTest`'s expected failure has a new seed, whose trace nobody has read.
+- `BankStormTest`'s expected failure now searches for a seed that shows its bug.
 
 The changes to `GrowthTest`, `Stories` and `YjsSocketTest` have had no second reader.
 
@@ -45,68 +51,67 @@ The changes to `GrowthTest`, `Stories` and `YjsSocketTest` have had no second re
 - `HomeAudit`, `Heirs.takeOrphans` and `BatchCheck.canBeApplied` read old data outside `legacy`.
 - Planted bugs are still edits of source text, and `DeployStorm` has not got its power to find `MOVE_WITHOUT_MARK` back.
 - [The baseline of the defect scripts](defect-scripts.md#a-baseline-of-02eea3b8) is only two fifths done.
-- [The suite](test-suite.md#stages) passed on a fresh clone of 483021a1, with 6,892 tests. It takes about 17 minutes, and has not passed three times in a row.
+- [The suite](test-suite.md#stages) takes about 17 minutes, and has not passed three times in a row. A run in the middle of this work failed seven of 7,024 tests and the lint.
 
 ## The data path
 
-All six steps of [the design](new-data-path.md) now run, and JRaft is gone. The µs are from single profiles of `peak` at its full rate, scaled to 147 and to 107.
+All six steps of [the design](new-data-path.md) run, and JRaft is gone. [Where the time goes](where-the-time-goes.md) has the main job at its full size.
 
-| Stage | 77ba910e9 | Now | Budget | Account |
-|---|--:|--:|--:|---|
-| Clients' `send` and `recv` | 25 | 24 | 27 | |
-| Sleeping, waking and event loops | 22 | 15 | 11 | [one serving loop](one-serving-loop.md) |
-| HTTP and WebSockets | 10 | 8 | 4.5 | [from socket to call](from-socket-to-call.md) |
-| Routing, rooms and mailboxes | 14 | 7 | 1.5 | [flat calls](flat-calls.md) |
-| The host's bookkeeping, meters and the turn | 28 | 20 | 10 | [flat turns](flat-turns.md), [unread rows](unread-rows.md) |
-| Raft and links | 13 | 10 | 3.5 | [the core](raft-core.md), [its loop](replication-loop.md) |
-| The log | 8 | 2.5 | 6 | [one for a node](node-log.md) |
-| Commits, applying, tables and merges | 20 | 17 | 7.5 | [flat commits](flat-commits.md), [reads](reading-tables-less.md), [merges](merging-tables.md) |
-| Compiler and collector | 7 | 2 | 3 | |
+These are the runs of `peak` on a machine of its own, each beside 02eea3b8, which took 154 to 162 µs. Most steps were not timed one by one there.
 
-The second profile missed most merges, and came before the last change to waking. Garbage fell from 20 kB to 9.7, against a target of 5.
+| | CPU for a request, µs | Warm write above the floor, p99, ms |
+|---|---|---|
+| c13adb6d: unread rows and flat commits | 147; 146; 148 | 15; 16; 16 |
+| baa64acb: also the Raft core, one serving loop, flat calls and turns | 123; 112; 114 | 16.5; 13.7; 13.6 |
+| 8b62b3da: also the node's log, merges and fewer threads | 108; 107; 106 | 17.2; 12.2; 16.2 |
+| 8a64d5bc: also [shared threads](sharing-threads.md). It ran beside its parent, and its first run was disturbed | 103; 88; 89 | 44; 15.9; 15.2 |
+| a9629fdd: also [the host's](waiting-for-memory.md) and [the stores'](store-costs.md) changes, the features, and a cheaper generator | 89; 91; 85 | 12.3; 12.4; 12.7 |
 
-These are the runs of `peak` on a machine of its own, each part in turn. The steps were not timed one by one there.
+So only the shared threads show in the CPU. The fall of the p99 may be partly the generator's, which is now 1 ms late where it was 1.5 to 4.5. Garbage was 9.8 kB against a target of 5, and the host has saved about 0.6 since.
 
-| | CPU for a request, µs | Warm write above the floor, p99, ms | Seconds that the cores waited for the hypervisor |
-|---|---|---|---|
-| 02eea3b8 | 157; 155; 157 | 37; 18; 18 | 23; 2; 2 |
-| c13adb6d: unread rows and flat commits | 147; 146; 148 | 15; 16; 16 | 3; 2; 6 |
-| 02eea3b8 | 155; 162; 157 | 133; 40; 18 | 344; 60; 3 |
-| baa64acb: also the Raft core, shared threads, flat calls and turns | 123; 112; 114 | 16.5; 13.7; 13.6 | 20; 3; 4 |
-| 02eea3b8 | 154; 159; 158 | 587; 20; 112 | 383; 7; 65 |
-| 8b62b3da: also the node's log, merges and fewer threads | 108; 107; 106 | 17.2; 12.2; 16.2 | 23; 2; 3 |
-
-In the two runs of 8b62b3da with the higher p99, the generator itself was 6 ms late at p99, and in the other 1.4.
+| Also a target | Reached | |
+|---|---|---|
+| Roles apart at a sixth of the load: 0.5 of 02eea3b8 | 0.64, at 19d17197 | Missed. There is no usable profile of it |
+| Beside etcd: 2; 1.2; 0.9 times | 1.3 to 1.8; 1.5; 1.0 | The first is missed, after a short warm-up |
+| SQL inserts: 1.3 times | 1.26, in one pair | Not shown |
+| [Three idle nodes](a-small-start.md): 0.6 | 0.72, at 3b49e20f | Missed. The compilers' priority has gone back up since, so the start is probably slower again |
 
 ### What to try next
 
-- **Machines' threads seem to be replaced all the time.** About 10 µs of a request is missing from the counters of threads that outlive 30 s, and the machines' threads have almost none. `LoopPool.freeBlockedLoops` is the suspect.
-- **Only 6% of local calls stay on one thread,** since lanes and hosts' loops mostly land on different ones. The prototype has both on each.
-- Waking a napping serving thread costs 5 µs, and takes about 3 ms off a second's p99. That is from one run.
-- The profile is otherwise flat, and mostly waits for memory. A call still makes dozens of small objects, and its arguments are parsed twice.
-- A verdict at logging is not built, so a leader's slow disk delays writes.
-- By reading, a follower keeps its pre-votes when it follows again, so a late grant can cost an election. The early `STAND_NOW` has no model.
+- **Fewer loops in use.** All turns together have [a fixed cost](sharing-threads.md#what-stands-in-the-way) of about 14 µs, and the target is 8 to 10 away.
+- **Batches every millisecond** took 0.3 to 0.6 ms off the median for 2 to 3 µs, and may meet the p99. Dropping the floor of 48 from `CommitCadence`'s company does that at `peak`.
+- Hosts and stores by themselves wake for nearly every packet. Polling them on the beat would save an estimated 18 µs at a sixth of the load, and add half a millisecond.
+- HTTP/2 costs two to four times HTTP/1.1. Atomic calls and large values are hardly faster than in 02eea3b8. 5ad0f8647 made the former a fifth faster, and is reverted, since it ran into [an open bug](bugs/call-between-busy-objects-times-out.md).
 
-Not yet measured on a quiet machine: ten minutes of `peak` in full, 12 cores, roles apart, TLS and tokens, etcd, 3,000 writes a second, and 817b123. In single runs on a busy one, TypeScript and Yjs met their 1.3 times, and SQL, large values and calls between objects [did not](flat-turns.md).
+Not yet measured on a quiet machine: ten minutes of `peak` in full, `peak-changing`, one hot counter, and 817b123. A cold cluster with 3,000 writes a second had a p99 of 5.7 to 7.9 ms with the first shared threads, against 5.1 before them and a limit of 4.
 
 ## Failover
 
-[Takeovers are paced](pacing-takeovers.md), and the mechanisms that reacted to the queue are gone. They were measured only together. The figures for a lost region are those of b66c8fa0, and for a lost host those of 483021a1. Other tenants disturbed four of the latter's six runs, and one of those ran out of time.
+[A failover at full size](failover-at-full-size.md) is now a queue for cores: its timers are within 0.3 s of their limit, and it costs 50 core-seconds where 5 s allow 28. The loss of a host has not been traced, and has probably become slower.
 
 These are single runs at a small scale, on a busy machine.
 
 | | Before | Now | Target |
 |---|--:|--:|--:|
 | [A leading store gets an eighth of a core](slow-leaders.md): the longest wait, s | over 27 | 3.6 | 5 |
-| [A host does](slow-hosts.md) | 18 | 3.0 | |
-| [A rolling restart](rolling-restarts.md) | 8.3 | 2.4 | 2 |
-| [Three idle nodes](a-small-start.md): MiB; s to the first write | 993; 17.7 | 711; 12.8 | 0.6 of each |
+| [A rolling restart](rolling-restarts.md) | 8.3 | 2.05 | 2 |
+| [Five times the capacity](overload.md): goodput, %; normal again after, s | | 55; 5 | 85; 3 |
 
-Overload is not measured, the four windows are not merged, and elections are not rehearsed. `full-heir-takes-every-object`, `failover-starves-untouched-objects` and `busy-object-goes-to-a-cold-host` have not been run since declining for lag went.
+The four windows are not merged, and this work has added more code than it removed.
 
-**The 10 s broke in several fault runs.** Look first at [`move-from-frozen`](outside-runs.md#the-same-command-at-483021a1), where a write waited 15.8 s on quiet cores. The others had cold JVMs or crowded cores: [the check from outside](outside-runs.md#a-run-on-the-new-data-path) by up to 23 s, and torture's seed 77101 with `slow-disk,power-loss` by up to 22 s. No cause has been found, and the new threads are not ruled out.
+**The check from outside keeps every promise with `--faults known`** since [late hosts serve their oldest calls first](late-hosts.md). Its other three commands have not been run whole. The 10 s still broke on crowded cores: at sites that had just started, in `cold-cluster-keeps-writes-waiting`, and once in torture's seed 9102, by 2.7 s.
+A node's rehearsal failed with an `EOFException` three times in runs with faults, and nobody has looked for the cause.
 
 ## Sites
 
-[A site is not a region](sites.md), and `dev`, `bench`, torture and the check from outside can have sites. 300 simulated ones make a map of 28 kB. Their tester only read the code.
-Gateways are only designed. The tree of events, shards by load, `bench/fleet` and the runs on many machines are not begun, and neither are raw sockets, history and jurisdictions.
+[Gateways](gateways.md) carry the calls and events of sites, and [the whole peak has run through 300 of them](three-hundred-sites.md) without a failure. Its p99 is 92 ms against 60.
+After the loss of a region, [a full host failed its busiest callers](bugs/one-full-host-fails-its-busiest-callers.md). That is the worst open bug of this work. [Relief for such hosts](slow-hosts.md) came after that run, and has not been tried at that size.
+
+Shards are not sized by their load, [quiet groups keep their beat](store-costs.md#quiet-groups), and shares still move in a level cluster. The peak through 30 edges has not run on today's code. The cluster's machines have cost 596 core-hours.
+
+## Features
+
+Raw sockets, timers, the hook before clients' calls, SQL for query builders, Yjs rooms, streams and effects' steps are built, in Java and TypeScript. A tester crossed them with faults and found twelve bugs, of which eleven are mended.
+It did not try the tldraw and Drizzle examples, HTTP/2 or partitions. The test of tldraw in a browser passed before those fixes, and is not in CI. A raw message in TypeScript that asks for `openSockets()` [costs three times a call](raw-sockets.md), where the limit is a tenth more.
+
+History and jurisdictions are not begun, and neither are the modules or the shorter manual.

@@ -61,3 +61,12 @@ More threads make more and smaller turns, and each turn begins on a cold cache. 
 In the same manner, one node of three had the compiler's usual inlining, and another had Shenandoah with huge pages. Neither differed from the third by more than the nodes differ anyway.
 
 **One bug came with it.** A thread read the clock before it took a loop, so a loop's time could go back. A meter refused the negative wait.
+
+## Edges by themselves
+
+At first an edge's links kept only their own beat, so each answer from a host woke a thread. An edge with 8,300 calls a second then took about 0.78 cores in place of 0.65. Its links are now polled with its clients' sockets, as they were before the pool. That change was not timed by itself.
+
+## What stands in the way
+
+At the full rate the serving threads take 69 to 77 of a request's 85 to 91 µs. About 24 are the kernel's `send` and `recv`, of which 5 wake the generator's threads. The rest is flat: [the host](waiting-for-memory.md) and [the stores](store-costs.md) each missed their goal by much, and no method of the edge has over 0.8 µs.
+Doubling both beats once saved 7 µs, so all turns together have a fixed cost of about 14. Only fewer loops in use would lower that without a longer wait. A socket cannot change its lane, nor an object its loop, so that needs a design of its own.
