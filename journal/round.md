@@ -40,6 +40,7 @@ Many new tests were not seen to fail without their change. Second readers called
 - The schedules [excuse one more wait](bugs/schedule-demands-progress-past-a-lost-floor.md), a little more widely than the gate's rule.
 - [The bound on late alarms](bugs/alarm-test-passes-by-its-seed.md) after a crash holds for the median of many seeds, in place of one seed.
 - `StarvationTest` stubs its probe, `SlowLeaderTest` allows a detour of the lead, and `GatheringOutboxTest` lets a receiver that throws lose the rest of its parcel.
+- `RowsTest` allows a pass of 300 ms among 50 flooded objects, where its predecessor allowed 200. That is the price of serving the oldest calls first.
 - `BankStormTest`'s expected failure now searches for a seed that shows its bug.
 
 The changes to `GrowthTest`, `Stories` and `YjsSocketTest` have had no second reader.
@@ -100,7 +101,7 @@ These are single runs at a small scale, on a busy machine.
 The four windows are not merged, and this work has added more code than it removed.
 
 **The check from outside keeps every promise with `--faults known`** since [late hosts serve their oldest calls first](late-hosts.md). Its other three commands have not been run whole. The 10 s still broke on crowded cores: at sites that had just started, in `cold-cluster-keeps-writes-waiting`, and once in torture's seed 9102, by 2.7 s.
-A node's rehearsal failed with an `EOFException` three times in runs with faults, and nobody has looked for the cause.
+No test has cut the power during one of the large log writes that bypass the system's cache. A node's rehearsal failed with an `EOFException` three times in runs with faults, and nobody has looked for the cause.
 
 ## Sites
 
