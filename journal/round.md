@@ -52,7 +52,7 @@ The changes to `GrowthTest`, `Stories` and `YjsSocketTest` have had no second re
 - `HomeAudit`, `Heirs.takeOrphans` and `BatchCheck.canBeApplied` read old data outside `legacy`.
 - Planted bugs are still edits of source text, and `DeployStorm` has not got its power to find `MOVE_WITHOUT_MARK` back.
 - [The baseline of the defect scripts](defect-scripts.md#a-baseline-of-02eea3b8) is only two fifths done.
-- [The suite](test-suite.md#stages) takes about 17 minutes, and has not passed three times in a row. A run in the middle of this work failed seven of 7,024 tests and the lint.
+- [The suite](test-suite.md#stages) passed on a fresh clone of 69e3a705, with 7,082 tests in 15 minutes. It has not passed three times in a row: a run in the middle of this work failed seven tests and the lint.
 
 ## The data path
 
@@ -88,7 +88,7 @@ Not yet measured on a quiet machine: ten minutes of `peak` in full, `peak-changi
 
 ## Failover
 
-[A failover at full size](failover-at-full-size.md) is now a queue for cores: its timers are within 0.3 s of their limit, and it costs 50 core-seconds where 5 s allow 28. The loss of a host has not been traced, and has probably become slower.
+[A failover at full size](failover-at-full-size.md) is now a queue for cores: its timers are within 0.3 s of their limit, and it costs 50 core-seconds where 5 s allow 28. The loss of a host has not been traced. It took 3.7 s in one undisturbed run, where 483021a1's only undisturbed run had taken 3.0.
 
 These are single runs at a small scale, on a busy machine.
 
