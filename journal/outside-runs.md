@@ -561,3 +561,17 @@ The first three changes alone did not shorten the longest wait. Busy objects wer
 The same command kept every promise at f9dac4ce too, through 714,016 requests on nine cores. That commit has the compilers at their usual priority again, and its longest owed wait was 6.3 s.
 
 Torture's seed 77101 with `slow-disk,power-loss` passed once with all the changes, on three cores, with a longest wait of 7.9 s.
+
+## The other three commands at 69e3a705
+
+They ran at the same time, on nine to twelve cores each of a machine that did nothing else.
+
+**The crossed command broke promises 8 and 31.** Of 471,788 requests none was lost, doubled or answered wrongly. But 478 owed waits were over 10 s, and ten alarms were up to 25.8 s late. The causes have not been looked for.
+
+| During | Longest owed wait, s | Waits over 10 s |
+|---|--:|--:|
+| `grow:303` | 18.1 | 308 |
+| `rolling:309` | 15.2 | 9 |
+| `last-copy:310` | 19.0 | 161 |
+
+The first two had stayed within 8.1 s when they ran by themselves, before the shared threads and while the optimising compiler had a lower priority.

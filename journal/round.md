@@ -100,7 +100,7 @@ These are single runs at a small scale, on a busy machine.
 
 The four windows are not merged, and this work has added more code than it removed.
 
-**The check from outside keeps every promise with `--faults known`** since [late hosts serve their oldest calls first](late-hosts.md). Its other three commands have not been run whole. The 10 s still broke on crowded cores: at sites that had just started, in `cold-cluster-keeps-writes-waiting`, and once in torture's seed 9102, by 2.7 s.
+**The check from outside keeps every promise with `--faults known`** since [late hosts serve their oldest calls first](late-hosts.md). **The crossed command [still breaks the 10 s](outside-runs.md#the-other-three-commands-at-69e3a705),** by up to 9 s. Look there first. They also broke on crowded cores: at sites that had just started, in `cold-cluster-keeps-writes-waiting`, and once in torture's seed 9102, by 2.7 s.
 No test has cut the power during one of the large log writes that bypass the system's cache. A node's rehearsal failed with an `EOFException` three times in runs with faults, and nobody has looked for the cause.
 
 ## Sites
