@@ -575,3 +575,5 @@ They ran at the same time, on nine to twelve cores each of a machine that did no
 | `last-copy:310` | 19.0 | 161 |
 
 The first two had stayed within 8.1 s when they ran by themselves, before the shared threads and while the optimising compiler had a lower priority.
+
+**The other two have no verdict.** We ended `--seed 1` in its restore, after all its faults, and `--seed 2 --layout apart --secure` among its faults, both after 24 minutes for want of time. Their records were not judged.
