@@ -1,5 +1,6 @@
 package io.tenure.admin;
 
+import java.util.List;
 import io.tenure.wire.LogPosition;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +41,9 @@ public interface ClusterControls {
   Reachability reachability();
 
   CompletableFuture<Outcome> change(String node, Change change);
+
+  /** Done once the map has it. With an empty prefix, one that exists gains these regions. */
+  CompletableFuture<Outcome> declare(String jurisdiction, String prefix, List<String> regions);
 
   /** Done once the first shard has none of these shares. Until then, ask again after no answer. */
   CompletableFuture<Outcome> moveShares(int from, int to, BitSet shares);

@@ -25,6 +25,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** The node that a command talks to. */
 final class Contact {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final int MOST_ATTEMPTS = 12;
   private static final String NAME = "[A-Za-z0-9][A-Za-z0-9._-]*";
 
   /** Its message is for the operator. */
@@ -150,6 +151,19 @@ final class Contact {
       client = credentials.newClient();
     } catch (IOException | GeneralSecurityException e) {
       throw new Failure(Reloading.reasonOf(e));
+    }
+  }
+
+  /** Posts a request that is safe to repeat, for up to a minute while no coordinator answers. */
+  String sendUntilAnswered(String path, byte[] body) throws Failure, InterruptedException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return send("POST", path, body);
+      } catch (Failure e) {
+        if (e.status != HttpURLConnection.HTTP_GATEWAY_TIMEOUT || attempt == MOST_ATTEMPTS) {
+          throw e;
+        }
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package io.tenure.admin;
 
+import java.util.List;
+import io.tenure.wire.Jurisdiction;
 import com.google.protobuf.Message;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.GroupClient;
@@ -171,6 +173,12 @@ public final class Envoy implements ClusterControls, Receiver {
     TransferOrder.Builder transfer =
         TransferOrder.newBuilder().setToShard(to).setShares(ShareTables.bytes(shares));
     return wish(Wish.newBuilder().setFromShard(from).setTransfer(transfer));
+  }
+
+  @Override
+  public CompletableFuture<Outcome> declare(String name, String prefix, List<String> regions) {
+    Jurisdiction.Builder wished = Jurisdiction.newBuilder().setName(name).setPrefix(prefix);
+    return wish(Wish.newBuilder().setJurisdiction(wished.addAllRegions(regions)));
   }
 
   private CompletableFuture<Outcome> wish(Wish.Builder wish) {

@@ -1,5 +1,6 @@
 package io.tenure.admin;
 
+import io.tenure.cluster.Pool;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.Group;
 import io.tenure.wire.Overview;
@@ -29,9 +30,9 @@ public record ShareStatus(
   static Map<Integer, ShareStatus> allOf(Overview overview) {
     var layout = new Layout(overview.getMap());
     Map<Integer, Integer> sharesByShard = new HashMap<>();
-    Map<String, Integer> sharesByRegion = new HashMap<>();
+    Map<Pool, Integer> sharesByRegion = new HashMap<>();
     for (Group home : layout.homes()) {
-      sharesByRegion.merge(home.getHome(), Shares.COUNT, Integer::sum);
+      sharesByRegion.merge(Pool.of(home), Shares.COUNT, Integer::sum);
       BitSet gone = ShareTables.all();
       gone.andNot(ShareTables.kept(home.getShareTable()));
       sharesByShard.merge(home.getId(), Shares.COUNT - gone.cardinality(), Integer::sum);
@@ -46,7 +47,7 @@ public record ShareStatus(
       ShardLoad load = loads.getOrDefault(shard.getId(), ShardLoad.getDefaultInstance());
       double fraction =
           (double) sharesByShard.getOrDefault(shard.getId(), 0)
-              / sharesByRegion.getOrDefault(shard.getHome(), 1);
+              / sharesByRegion.getOrDefault(Pool.of(shard), 1);
       TransferOrder order = shard.getTransfer();
       int leaving = ShareTables.bits(order.getShares()).cardinality();
       all.put(

@@ -20,7 +20,8 @@ public record Status(
     List<Node> nodes,
     List<Group> groups,
     Traffic traffic,
-    DeadLetterTotals deadLetters) {
+    DeadLetterTotals deadLetters,
+    List<JurisdictionStatus> jurisdictions) {
 
   /**
    * One process.
@@ -83,6 +84,7 @@ public record Status(
    *     null
    * @param leaving the replica that is being replaced, or null
    * @param shares null unless the group is a shard
+   * @param jurisdiction null unless it is a shard of one
    */
   public record Group(
       int id,
@@ -94,5 +96,6 @@ public record Status(
       List<String> onlyVoters,
       String leaving,
       List<String> hosts,
-      ShareStatus shares) {}
+      ShareStatus shares,
+ String jurisdiction) {}
 }

@@ -29,6 +29,11 @@ record StatusText(Status status, boolean all) {
             .formatted(status.nodes().size(), status.groups().size(), status.mapVersion()));
     parts.add(
         status.problems().isEmpty() ? "Nothing is wrong." : String.join("\n", status.problems()));
+    status.jurisdictions().stream()
+        .filter(JurisdictionStatus::holds)
+        .map(JurisdictionStatus::sentence)
+        .reduce((one, other) -> one + "\n" + other)
+        .ifPresent(parts::add);
     List<String> progress =
         status.groups().stream()
             .filter(group -> group.shares() != null)
@@ -129,11 +134,12 @@ record StatusText(Status status, boolean all) {
       String move = group.leaving() == null ? "" : " (moving off " + group.leaving() + ")";
       String leader = Objects.requireNonNullElse(group.leader(), "none");
       ShareStatus shares = group.shares();
+      String home = group.home() + (group.jurisdiction() == null ? "" : " (" + group.jurisdiction() + ")");
       String names = shares == null ? "-" : shares.percent() + "%";
       String megabytes =
           shares == null || shares.bytes() == null ? "-" : "" + Math.round(shares.bytes() / 1e6);
       table.add(
-          List.of("" + group.id(), group.kind(), group.home(), leader, "" + group.hosts().size()),
+          List.of("" + group.id(), group.kind(), home, leader, "" + group.hosts().size()),
           List.of(names, megabytes, String.join(" ", group.replicas()) + move));
     }
     return table.text();

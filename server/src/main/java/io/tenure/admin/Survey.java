@@ -31,12 +31,16 @@ final class Survey {
   private final boolean hasServingHost;
   private final Map<Integer, List<String>> onlyVoters = new HashMap<>();
   private final boolean isLive;
+  private final PurgeProgress purges;
+  private final List<JurisdictionStatus> jurisdictions;
   private final Map<Integer, ShareStatus> shares;
 
   Survey(Overview overview) {
     map = overview.getMap();
     isLive = !overview.getIsPolled();
     duties = new Duties(map);
+    purges = new PurgeProgress(overview);
+    jurisdictions = JurisdictionStatus.allOf(overview);
     shares = ShareStatus.allOf(overview);
     for (Sighting sighting : overview.getSightingsList()) {
       sightings.put(sighting.getNode(), sighting);
@@ -60,7 +64,7 @@ final class Survey {
         List.of(),
         List.of(),
         Traffic.of(List.of()),
-        DeadLetterTotals.of(List.of(), Map.of()));
+        DeadLetterTotals.of(List.of(), Map.of()), List.of());
   }
 
   Status status() {
@@ -83,6 +87,8 @@ final class Survey {
           .map(Survey::describeSecondCopy)
           .forEach(problems::addWarning);
     }
+    purges.warnings().forEach(problems::addWarning);
+    jurisdictions.stream().filter(it -> !it.holds()).forEach(it -> problems.addWarning(it.sentence()));
     holds().forEach(hold -> problems.addWarning("The %s.".formatted(Suspects.explain(hold))));
     return new Status(
         map.getVersion(),
@@ -93,7 +99,7 @@ final class Survey {
         nodes,
         groups,
         Traffic.of(sightings.values().stream().map(it -> it.getVitals().getTraffic()).toList()),
-        deadLetters);
+        deadLetters, jurisdictions);
   }
 
   /** Each is named once, though every host reports it. */
@@ -181,7 +187,7 @@ final class Survey {
         onlyVoters.get(group.getId()),
         nullIfEmpty(group.getLeaving()),
         group.getHostsList(),
-        shares.get(group.getId()));
+        shares.get(group.getId()), nullIfEmpty(group.getJurisdiction()));
   }
 
   private Vitals vitalsOf(String node) {

@@ -1,5 +1,9 @@
 package io.tenure.cluster;
 
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.groupingBy;
+import io.tenure.wire.Jurisdictions;
+import io.tenure.wire.Jurisdiction;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
@@ -50,6 +54,11 @@ public final class Layout {
   private final Map<Integer, Group> groups = new HashMap<>();
   private final Map<List<String>, Integer> distances = new HashMap<>();
   private final Map<String, List<Group>> openShards = new TreeMap<>();
+  private final Jurisdictions jurisdictions;
+
+  /** By jurisdiction and region, the shards that take its new names. */
+  private final Map<String, Map<String, List<Group>>> shardsWithin = new HashMap<>();
+
   private final Map<Integer, Group> retiredShards = new HashMap<>();
   private final ShareRoutes shareRoutes;
 
@@ -72,6 +81,7 @@ public final class Layout {
     this.timeouts = Timeouts.of(map);
     this.generatedNames = new GeneratedNames(map.getCluster());
     this.shareRoutes = new ShareRoutes(map);
+    this.jurisdictions = Jurisdictions.in(map);
     for (NodeInfo node : map.getNodesList()) {
       nodes.put(node.getId(), node);
       nodesByRegion.computeIfAbsent(node.getRegion(), _ -> new ArrayList<>()).add(node);
@@ -81,7 +91,7 @@ public final class Layout {
       if (group.getKind() == Group.Kind.PARTITION) {
         partitions.add(group);
       } else if (group.getFounded() && group.getHostsCount() > 0) {
-        openShards.computeIfAbsent(group.getHome(), _ -> new ArrayList<>()).add(group);
+        openShardsOf(group).computeIfAbsent(group.getHome(), _ -> new ArrayList<>()).add(group);
       }
     }
     this.shardIds =
@@ -93,8 +103,8 @@ public final class Layout {
     for (Group retired : map.getRetiredShardsList()) {
       retiredShards.put(retired.getId(), retired);
       // A retired shard stays a home if it ever was one, so edges still guess old names right.
-      if (retired.getFounded() && openShards.containsKey(retired.getHome())) {
-        openShards.get(retired.getHome()).add(retired);
+      if (retired.getFounded() && openShardsOf(retired).containsKey(retired.getHome())) {
+        openShardsOf(retired).get(retired.getHome()).add(retired);
       }
     }
     for (Distance distance : map.getDistancesList()) {
@@ -108,6 +118,12 @@ public final class Layout {
             (areOnlyEdges(there) && !hasOpenShardIn(place) ? sites : regions).add(place));
     sites.forEach(site -> nodesIn(site).forEach(node -> siteNodes.add(node.getId())));
     map.getSitesList().stream().filter(site -> isSite(site.getName())).forEach(this::locate);
+  }
+
+  private Map<String, List<Group>> openShardsOf(Group shard) {
+    return shard.getJurisdiction().isEmpty()
+        ? openShards
+        : shardsWithin.computeIfAbsent(shard.getJurisdiction(), _ -> new TreeMap<>());
   }
 
   public static boolean areOnlyEdges(List<NodeInfo> nodes) {
@@ -133,6 +149,20 @@ public final class Layout {
 
   public ClusterMap map() {
     return map;
+  }
+
+  public Jurisdictions jurisdictions() {
+    return jurisdictions;
+  }
+
+  /** Whether the node lies where it may store or run this group's objects. */
+  public boolean mayHold(String node, GroupOrBuilder group) {
+    return jurisdictions.allows(group.getJurisdiction(), regionOf(node));
+  }
+
+  /** That of a shard, retired or not. */
+  public Pool poolOf(int shard) {
+    return Pool.of(retiredShards.getOrDefault(shard, group(shard)));
   }
 
   public Timeouts timeouts() {
@@ -316,19 +346,43 @@ public final class Layout {
     return openShards.containsKey(region);
   }
 
+  /** Whether the region has a shard that could take this object. */
+  public boolean hasOpenShardFor(String object, String region) {
+    return shardsFor(jurisdictions.of(object)).containsKey(region);
+  }
+
+  private Map<String, List<Group>> shardsFor(String jurisdiction) {
+    if (jurisdiction.isEmpty()) {
+      return openShards;
+    }
+    Map<String, List<Group>> open = shardsWithin.get(jurisdiction);
+    // After a restore, its shards may be the last to get hosts. Its names wait for them.
+    return open != null
+        ? open
+        : groups(Group.Kind.SHARD).stream()
+            .filter(shard -> shard.getJurisdiction().equals(jurisdiction))
+            .collect(groupingBy(Group::getHome, TreeMap::new, toList()));
+  }
+
   /** The number of partitions never changes, so neither does this. */
   public int partitionOf(String object) {
     return partitions.get(Math.floorMod(Hashes.of(object), partitions.size())).getId();
   }
 
   /**
-   * A home for a new name: in this region, or else in the nearest that has one. It is the one that
-   * the name hashes highest with. It may have given the name's share away: see {@link #shardOf}.
+   * A home for a new name: in this region, or else in the nearest that has one, and always in the
+   * name's jurisdiction. It is the one that the name hashes highest with. It may have given the
+   * name's share away: see {@link #shardOf}.
    */
   public int shardForNew(String object, String region) {
-    List<Group> shards = openShards.get(region);
+    return shardForNew(object, jurisdictions.of(object), region);
+  }
+
+  private int shardForNew(String object, String jurisdiction, String region) {
+    Map<String, List<Group>> open = shardsFor(jurisdiction);
+    List<Group> shards = open.get(region);
     if (shards == null) {
-      shards = openShards.get(Collections.min(openShards.keySet(), nearestTo(region)));
+      shards = open.get(Collections.min(open.keySet(), nearestTo(region)));
     }
     long hash = Hashes.of(object);
     return Collections.max(shards, comparingLong(shard -> rank(hash, shard.getId()))).getId();
@@ -346,14 +400,21 @@ public final class Layout {
 
   /** A name that nobody has used, and whose home is in this region or the nearest with a shard. */
   public String generateName(String region, RandomGenerator random) {
-    return generatedNames.generate(unique -> shardForNew(unique, region), random);
+    return generateName(Jurisdictions.NONE, region, /* mayFollow= */ false, random);
+  }
+
+  /** The same within a jurisdiction, whose prefix the name then has. */
+  public String generateName(
+      String jurisdiction, String region, boolean mayFollow, RandomGenerator random) {
+    int follows = mayFollow ? GeneratedNames.MAY_FOLLOW : 0;
+    return jurisdictions.named(jurisdiction).map(Jurisdiction::getPrefix).orElse("")
+        + generatedNames.generate(
+            unique -> shardForNew(unique, jurisdiction, region) | follows, random);
   }
 
   /** The same, for a client that has not chosen the region, so that the home may follow callers. */
   public String generateFollowingName(String region, RandomGenerator random) {
-
-    return generatedNames.generate(
-        unique -> shardForNew(unique, region) | GeneratedNames.MAY_FOLLOW, random);
+    return generateName(Jurisdictions.NONE, region, /* mayFollow= */ true, random);
   }
 
   public boolean generatedHomeMayFollow(String object) {

@@ -1,5 +1,6 @@
 package io.tenure.coordinator;
 
+import io.tenure.coordinator.purges.PurgeWishes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.cluster.Cadence;
@@ -41,6 +42,7 @@ public final class Coordinator implements Machine {
   private final Inquiry inquiry;
   private final OperatorRequests operatorRequests;
   private final MapRecovery recovery;
+  private final PurgeWishes purgeWishes = new PurgeWishes();
   private ByteString bytes;
   private Layout layout;
   private Census census;
@@ -106,6 +108,9 @@ public final class Coordinator implements Machine {
   }
 
   private Optional<Answer.Builder> answerOperator(Question question) {
+    if (PurgeWishes.includes(question.getWish())) {
+      return purgeWishes.consider(question.getWish(), layout).map(Answer.newBuilder()::setWish);
+    }
     if (question.getWish().hasTransfer()) {
       return planner
           .shares
@@ -167,7 +172,7 @@ public final class Coordinator implements Machine {
     ClusterMap next =
         version() == 0
             ? firstMap.toBuilder().clearIdSecret().build()
-            : planner.plan(operatorRequests.amend(layout, census), census);
+            : planner.plan(purgeWishes.amend(operatorRequests.amend(layout, census)), census);
     if (next.getIdSecret().isEmpty() && Formats.isServed(next)) {
       next = next.toBuilder().setIdSecret(firstMap.getIdSecret()).build();
     }
@@ -230,6 +235,7 @@ public final class Coordinator implements Machine {
   public void leaderChanged(String leader, long term) {
     leadership.changed(leader, term);
     operatorRequests.forgetWishes();
+    purgeWishes.forget();
     census = new Census(parts.loop().nanoTime());
   }
 

@@ -1,5 +1,6 @@
 package io.tenure.coordinator;
 
+import io.tenure.coordinator.purges.Purges;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.membership.Arrivals;
@@ -120,6 +121,7 @@ public final class Planner {
       heirWeights.note(map, census, workforce.layout);
     }
 
+    new Purges(map, workforce.layout, census).advance();
     shares.plan(map, workforce.layout, census, sound, arrivals.areLongOver(census.nowNanos()));
     ClusterMap next = map.build();
     return next.equals(present) ? present : next;

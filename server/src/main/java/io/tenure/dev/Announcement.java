@@ -21,7 +21,7 @@ record Announcement(DevFolder folder, List<NodeProcess> processes, RoundTrips ro
       if (DevSites.isSite(node.region())) {
         entry
             .putObject("site")
-            .put("nearest", DevSites.regionBeside(node.region()))
+            .put("nearest", DevSites.regionBeside(node.region(), roundTrips.regions()))
             .put("rtt", roundTrips.millisOf(node.region()));
       }
       entry.put("pid", each.process().pid());

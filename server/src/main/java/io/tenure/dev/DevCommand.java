@@ -25,7 +25,7 @@ import picocli.CommandLine.Spec;
     description = {
       "Starts a whole local cluster, with your application or else with the Quillroom types, and"
           + " stops it on SIGINT or SIGTERM.",
-      "Each of the regions a, b and c gets one process with every role, unless --edges, --hosts or"
+      "Each region gets one process with every role, unless --edges, --hosts or"
           + " --stores asks for separate ones."
     })
 public final class DevCommand implements Callable<Integer> {
@@ -44,6 +44,12 @@ public final class DevCommand implements Callable<Integer> {
           "The first edge's port; the rest follow, two for each node and one for Quillroom's page"
               + " (default: 7400).")
   int port = 7400;
+
+  @Option(
+      names = "--regions",
+      paramLabel = "A,B,C",
+      description = "Three or more regions. The first three have the coordinators (default: a,b,c).")
+  String regions = String.join(",", Layout.USUAL_REGIONS);
 
   // Any of these three gives the roles their own processes, so that object code cannot harm Raft. A
   // lone host then fails over about 0.7 s sooner. Off because it cost a fifth more CPU, and 4 ms at
@@ -78,8 +84,8 @@ public final class DevCommand implements Callable<Integer> {
   @Option(
       names = "--rtt",
       paramLabel = "MS,MS,MS",
-      description = "Round trips between regions a-b, a-c and b-c, like 30,80,150 (default: none).")
-  String rtt = "0,0,0";
+      description = "Round trips between regions a-b, a-c and b-c, like 30,80,150. With a fourth: a-b, a-c, a-d, b-c, b-d, c-d (default: none).")
+  String rtt;
 
   @Mixin DevApp app = new DevApp();
 
@@ -129,7 +135,7 @@ public final class DevCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     PrintWriter err = spec.commandLine().getErr();
     try {
-      Layout counted = Layout.of(edges, hosts, stores);
+      Layout counted = Layout.of(edges, hosts, stores).withRegions(List.of(regions.split(",", -1)));
       Layout layout =
           (coordinatorsApart ? counted.withCoordinatorsApart() : counted).withSites(sites);
       NodeCommands commands = plan(layout);
@@ -165,7 +171,7 @@ public final class DevCommand implements Callable<Integer> {
     }
     DevFolder folder = data == null ? app.defaultFolder(root) : new DevFolder(data);
     return new NodeCommands(
-        root, folder, nodes, RoundTrips.parse(rtt), app.hostFlags(root, folder), jvmOptions, flags);
+        root, folder, nodes, RoundTrips.parse(rtt, layout.regions()), app.hostFlags(root, folder), jvmOptions, flags);
   }
 
   /** Ends only by failing to start, or with the whole process on a signal. */
@@ -175,7 +181,10 @@ public final class DevCommand implements Callable<Integer> {
     DevFolder folder = commands.folder();
     long startNanos = System.nanoTime();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(processes, folder), "stop"));
-    out.printf("Starting %d nodes in regions a, b and c...%n", commands.nodes().size());
+    List<String> names = commands.roundTrips().regions();
+    out.printf(
+        "Starting %d nodes in regions %s and %s...%n",
+        commands.nodes().size(), String.join(", ", names.subList(0, names.size() - 1)), names.getLast());
     var deploys = new DevDeploys(app.distinctJars(), app.forgotten, commands, out);
     processes.start(commands);
     processes.awaitReady(new DevFounding(commands), commands.root());

@@ -21,18 +21,18 @@ final class DevSites {
   }
 
   static boolean isSite(String place) {
-    return !Layout.REGIONS.contains(place);
+    return place.matches("s[0-9]+");
   }
 
-  static String regionBeside(String site) {
-    return Layout.REGIONS.get(indexOf(site) % Layout.REGIONS.size());
+  static String regionBeside(String site, List<String> regions) {
+    return regions.get(indexOf(site) % regions.size());
   }
 
   /** The round trip to that region, if the cluster has distances at all. */
   static int millisOf(String site) {
     int spread = MOST_MILLIS - LEAST_MILLIS + 1;
     int index = indexOf(site);
-    return LEAST_MILLIS + (index * STEP_MILLIS + index / Layout.REGIONS.size()) % spread;
+    return LEAST_MILLIS + (index * STEP_MILLIS + index / Layout.USUAL_REGIONS.size()) % spread;
   }
 
   private static int indexOf(String site) {

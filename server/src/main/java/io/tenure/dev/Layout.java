@@ -1,5 +1,6 @@
 package io.tenure.dev;
 
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,11 +10,14 @@ import java.util.List;
  * @param separate false for one process per region with every role, when the counts are all 1
  * @param coordinatorsApart false if each region's first store is its coordinator too
  * @param sites how many {@link DevSites} there are, in all
+ * @param regions the first three have the coordinators
  */
 record Layout(
-    boolean separate, int edges, int hosts, int stores, boolean coordinatorsApart, int sites) {
-  static final List<String> REGIONS = List.of("a", "b", "c");
-  static final Layout COMBINED = new Layout(false, 1, 1, 1, false, 0);
+    boolean separate, int edges, int hosts, int stores, boolean coordinatorsApart, int sites, List<String> regions) {
+  static final List<String> USUAL_REGIONS = List.of("a", "b", "c");
+  static final Layout COMBINED = new Layout(false, 1, 1, 1, false, 0, USUAL_REGIONS);
+
+  private static final int COORDINATORS = 3;
 
   /** A node takes two ports, and all of them lie within 999 of the first. */
   private static final int MOST_NODES = 500;
@@ -31,8 +35,7 @@ record Layout(
             count("--edges", edges),
             count("--hosts", hosts),
             count("--stores", stores),
-            false,
-            0);
+false, 0, USUAL_REGIONS);
     return layout.checked();
   }
 
@@ -48,11 +51,22 @@ record Layout(
     if (count < 0 || count > MOST_NODES) {
       throw new CannotStart("--sites must be from 0 to %d, not %d".formatted(MOST_NODES, count));
     }
-    return new Layout(separate, edges, hosts, stores, coordinatorsApart, count).checked();
+    return new Layout(separate, edges, hosts, stores, coordinatorsApart, count, regions).checked();
+  }
+
+  Layout withRegions(List<String> names) throws CannotStart {
+    if (names.size() < COORDINATORS
+        || Set.copyOf(names).size() < names.size()
+        || !names.stream().allMatch(it -> it.matches("[a-z][a-z0-9]{0,31}") && !DevSites.isSite(it))) {
+      throw new CannotStart(
+          "--regions takes three or more different names of small letters and digits, like"
+              + " a,b,c,d. Names like s1 are those of sites");
+    }
+    return new Layout(separate, edges, hosts, stores, coordinatorsApart, sites, List.copyOf(names)).checked();
   }
 
   Layout withCoordinatorsApart() {
-    return new Layout(true, edges, hosts, stores, true, sites);
+    return new Layout(true, edges, hosts, stores, true, sites, regions);
   }
 
   private static int count(String option, Integer given) throws CannotStart {
@@ -63,7 +77,8 @@ record Layout(
   }
 
   int nodeCount() {
-    return REGIONS.size() * posts().size() + sites;
+    int withoutCoordinator = coordinatorsApart ? regions.size() - COORDINATORS : 0;
+    return regions.size() * posts().size() - withoutCoordinator + sites;
   }
 
   /**
@@ -78,10 +93,15 @@ record Layout(
     }
     var nodes = new ArrayList<DevNode>();
     for (Post post : posts()) {
-      for (String region : REGIONS) {
+      for (String region : regions) {
         int port = firstPort + nodes.size();
         String id = region + "-" + post.name();
-        nodes.add(new DevNode(id, region, post.roles(), port, port + nodeCount()));
+        boolean hasCoordinator = regions.indexOf(region) < COORDINATORS;
+        List<String> roles =
+            post.roles().stream().filter(it -> hasCoordinator || !it.equals("coordinator")).toList();
+        if (!roles.isEmpty()) {
+          nodes.add(new DevNode(id, region, roles, port, port + nodeCount()));
+        }
       }
     }
     for (String site : DevSites.names(sites)) {
@@ -123,6 +143,7 @@ record Layout(
    */
   String storeOptions() {
     String apart = coordinatorsApart ? " --coordinators-apart" : "";
-    return separate ? "--stores " + stores + apart : "none of --edges, --hosts and --stores";
+    String where = regions.equals(USUAL_REGIONS) ? "" : "--regions " + String.join(",", regions) + " and ";
+    return where + (separate ? "--stores " + stores + apart : "none of --edges, --hosts and --stores");
   }
 }

@@ -75,7 +75,7 @@ record NodeCommands(
     Collections.addAll(flags, "--http", node.httpAddress());
     Collections.addAll(flags, "--seeds", seeds());
     if (!isGiven("--cores")) {
-      long share = Math.ceilDiv(coresSeenBy(node), Layout.REGIONS.size());
+      long share = Math.ceilDiv(coresSeenBy(node), roundTrips.regions().size());
       Collections.addAll(flags, "--cores", Long.toString(share));
     }
     // TENURE_WARM_UP=true has edges and hosts rehearse, so that a first heavy load meets compiled

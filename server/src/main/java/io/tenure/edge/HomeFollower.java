@@ -65,7 +65,7 @@ public final class HomeFollower {
     Layout layout = context.layout();
     if (attempts < MOST_ATTEMPTS
         && !layout.map().getAreCallersDisplaced()
-        && layout.hasOpenShardIn(layout.regionServing(context.self().getRegion()))
+        && layout.hasOpenShardFor(invitation.getObject(), layout.regionServing(context.self().getRegion()))
         && layout.isShard(invitation.getShard())
         && Lengths.fits(invitation.getObject())) {
       attempts++;

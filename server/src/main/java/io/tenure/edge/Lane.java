@@ -1,5 +1,6 @@
 package io.tenure.edge;
 
+import io.tenure.wire.Jurisdictions;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.cluster.Context;
@@ -183,18 +184,25 @@ public final class Lane implements Receiver {
 
   /** Makes up a name whose object will live in this region, or in the edge's own if it is empty. */
   public Result generateName(String home, RandomGenerator random) {
+    return generateName(Jurisdictions.NONE, home, random);
+  }
+
+  /** The same in a jurisdiction, and in the nearest of its regions. */
+  public Result generateName(String jurisdiction, String home, RandomGenerator random) {
     Layout layout = context.layout();
     if (!layout.canServe()) {
       return Result.refusal(Code.UNAVAILABLE, "the cluster has no shards or no hosts yet");
     } else if (!home.isEmpty() && !layout.isRegionOrSite(home)) {
       return Result.refusal(Code.BAD_REQUEST, "Tenure-Home must be one of " + layout.regions());
+    } else if (!jurisdiction.isEmpty() && !layout.jurisdictions().isInForce(jurisdiction)) {
+      return Result.refusal(Code.BAD_REQUEST, "there is no such jurisdiction");
     }
-    String name =
-        home.isEmpty()
-            ? layout.generateFollowingName(context.self().getRegion(), random)
-            : layout.generateName(home, random);
+    String region = home.isEmpty() ? context.self().getRegion() : home;
+    String name = layout.generateName(jurisdiction, region, home.isEmpty(), random);
+    // A prefix has no control character.
+    String escaped = name.replace("\\", "\\\\").replace("\"", "\\\"");
     return new Result(
-        Code.OK, ByteString.copyFromUtf8("{\"name\":\"" + name + "\"}"), "", 0, false);
+        Code.OK, ByteString.copyFromUtf8("{\"name\":\"" + escaped + "\"}"), "", 0, false);
   }
 
   /** Answers once the object lives in that region, or after a minute. */

@@ -1,5 +1,6 @@
 package io.tenure.edge;
 
+import io.tenure.cluster.Pool;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.GroupClient;
@@ -48,9 +49,13 @@ final class ObjectMover {
 
   void start(Homes homes) {
     Layout layout = context.layout();
+    String jurisdiction = layout.jurisdictions().of(object);
     if (!layout.canServe()) {
       answer(Result.refusal(Code.UNAVAILABLE, "the cluster has no shards or no hosts yet"));
-    } else if (!layout.hasOpenShardIn(home)) {
+    } else if (!layout.jurisdictions().allows(jurisdiction, home)) {
+      String why = "'home' must be a region of jurisdiction %s, to which the object belongs";
+      answer(Result.refusal(Code.BAD_REQUEST, why.formatted(jurisdiction)));
+    } else if (!layout.hasOpenShardFor(object, home)) {
       answer(Result.refusal(Code.BAD_REQUEST, "'home' must be a region that has a shard"));
     } else {
       ByteString late = ByteString.copyFromUtf8("the object has not arrived yet; ask again");
@@ -138,7 +143,8 @@ final class ObjectMover {
   }
 
   private boolean isThere(int anyShard) {
-    return context.layout().homeRegionOf(anyShard).equals(home);
+    Layout layout = context.layout();
+    return layout.poolOf(anyShard).equals(new Pool(layout.jurisdictions().of(object), home));
   }
 
   private void pauseAndLookAt(int next) {

@@ -33,6 +33,13 @@ public interface Log {
     return nowNanos;
   }
 
+  /**
+   * The table holds users' data, so the replica is to be <em>scrubbed</em> now and then: its files are
+   * rewritten without what has been deleted or replaced. It is scrubbed soon if this number is higher
+   * than at its last scrub.
+   */
+  default void keepScrubbed(long round) {}
+
   /** What the wall clocks of the other replicas show now, as far as a leader has heard. */
   default List<Long> peersWallMillis() {
     return List.of();

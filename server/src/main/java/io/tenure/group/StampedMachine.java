@@ -55,6 +55,11 @@ public final class StampedMachine implements Machine {
             parts.log().letEntriesWaitForCompany();
           }
 
+          @Override
+          public void keepScrubbed(long round) {
+            parts.log().keepScrubbed(round);
+          }
+
           private ShardEntry stamp() {
             int format = Math.max(loggedFormat, mappedFormat.getAsInt());
             return format == Formats.FIRST

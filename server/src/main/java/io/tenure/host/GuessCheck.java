@@ -1,5 +1,6 @@
 package io.tenure.host;
 
+import io.tenure.wire.Jurisdictions;
 import io.micrometer.core.instrument.Counter;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Homes;
@@ -64,7 +65,14 @@ final class GuessCheck {
   }
 
   void takeAsNew(Request request) {
-    shared.fence().confirm(request, this::tryOnEmptyState);
+    Jurisdictions jurisdictions = context.layout().jurisdictions();
+    String within = jurisdictions.of(request.call.getObject());
+    // Only here does a call run without a shard's lease, so no shard can keep it inside.
+    if (jurisdictions.allows(within, context.self().getRegion())) {
+      shared.fence().confirm(request, this::tryOnEmptyState);
+    } else {
+      request.reply(Status.NOT_HERE);
+    }
   }
 
   private void tryOnEmptyState(Request request) {

@@ -261,6 +261,50 @@ final class Database implements AutoCloseable {
     return new StoredRuns(db);
   }
 
+  /**
+   * Merges each family's files, which drops their dead rows. Returns
+   * false if another merge is in the way.
+   */
+  boolean tryToRewriteAll() {
+    List<Family> families;
+    synchronized (expiring) {
+      frozenViews.incrementAndGet();
+      families = expiring.newestFirst();
+    }
+    try {
+      return runs().tryToMergeAll()
+              && families.stream().allMatch(it -> StoredRuns.tryToMergeAllOf(db, it.handle));
+    } finally {
+      frozenViews.decrementAndGet();
+    }
+  }
+
+  /** It writes one row again, so that the flush has a file to list. */
+  void beginAnotherManifest(Runnable flush) {
+    try {
+      Manifests.beginAnotherDuring(
+          db,
+          () -> {
+            writeFormatAgain();
+            flush.run();
+          });
+    } catch (RocksDBException e) {
+      if (!isClosing) {
+        throw DiskException.of(e);
+      }
+    }
+  }
+
+  private void writeFormatAgain() {
+    synchronized (expiring) {
+      try (var unlogged = new WriteOptions()) {
+        db.put(unlogged.setDisableWAL(true), RocksTable.FORMAT_KEY, db.get(RocksTable.FORMAT_KEY));
+      } catch (RocksDBException e) {
+        throw DiskException.of(e);
+      }
+    }
+  }
+
   /** All but a few of the {@link #runs}, and much quicker to count. */
   int runsInLevelZero() {
     try {

@@ -1,5 +1,8 @@
 package io.tenure.kv;
 
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksDB;
+import org.rocksdb.MutableDBOptions;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -11,7 +14,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /**
- * Looks at a database's MANIFEST before RocksDB does. RocksDB reads a record's type before its
+ * Has a database begin a new MANIFEST, and looks at one before RocksDB does. RocksDB reads a record's type before its
  * checksum, and spins for ever on some types that only a write-ahead log should have.
  *
  * <p>The file is made of blocks, and no record crosses from one to the next. A record's header is a
@@ -19,6 +22,11 @@ import java.nio.file.Path;
  * tail, is left to RocksDB.
  */
 final class Manifests {
+  /** RocksDB begins another at this size, or once it has grown by the part below. */
+  static final long USUAL_BYTES = 4 << 20;
+
+  private static final int USUAL_GROWTH_PERCENT = 500;
+
   private static final int BLOCK_BYTES = 32 << 10;
   private static final int HEADER_BYTES = 7;
   private static final int LENGTH_OFFSET = 4;
@@ -28,6 +36,29 @@ final class Manifests {
   private static final int HIGHEST_TYPE = 4;
 
   private Manifests() {}
+
+  /** The work must change the database's files. RocksDB then lists those in a new manifest. */
+  static void beginAnotherDuring(RocksDB db, Runnable work) throws RocksDBException {
+    db.setDBOptions(limits(1, 0));
+    try {
+      work.run();
+    } finally {
+      db.setDBOptions(limits(USUAL_BYTES, USUAL_GROWTH_PERCENT));
+    }
+  }
+
+  /** RocksDB lets these two be changed, but the builder of its Java interface lacks them. */
+  private static MutableDBOptions limits(long bytes, int growthPercent) {
+    try {
+      var constructor = MutableDBOptions.class.getDeclaredConstructor(String[].class, String[].class);
+      constructor.setAccessible(true);
+      return constructor.newInstance(
+          new String[] {"max_manifest_file_size", "max_manifest_space_amp_pct"},
+          new String[] {Long.toString(bytes), Integer.toString(growthPercent)});
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this is not the RocksDB that was built with", e);
+    }
+  }
 
   static void checkRecordTypes(Path folder) {
     try {

@@ -1,5 +1,7 @@
 package io.tenure.kv;
 
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.Lock;
 import java.io.IOException;
 import java.lang.foreign.SymbolLookup;
 import java.nio.file.Files;
@@ -58,6 +60,10 @@ public final class Rocks implements AutoCloseable {
       Executors.newSingleThreadExecutor(MergingThreads.FACTORY);
 
   final MergingThreads merging = new MergingThreads(smallMerges, largeMerges);
+
+  /** Held by the one table that is being rewritten for a {@link TableScrub}. */
+  final Lock scrubTurn = new ReentrantLock();
+
   final ReplayBudget replayBudget;
 
   final BufferBudget bufferBudget;
@@ -202,7 +208,7 @@ public final class Rocks implements AutoCloseable {
         .setAllowConcurrentMemtableWrite(false)
         // The defaults cost megabytes of memory and disk for each idle database.
         .setManifestPreallocationSize(64 * KIB)
-        .setMaxManifestFileSize(4 * MIB)
+        .setMaxManifestFileSize(Manifests.USUAL_BYTES)
         .setMaxFileOpeningThreads(1)
         // Otherwise the reader that is last to let go of merged files deletes them, on its loop.
         .setAvoidUnnecessaryBlockingIO(true)

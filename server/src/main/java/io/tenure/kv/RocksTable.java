@@ -1,5 +1,7 @@
 package io.tenure.kv;
 
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.locks.Lock;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -44,6 +46,9 @@ public final class RocksTable implements Table, AutoCloseable {
   private final Reclaimer reclaimer;
   private final Asides reclaiming;
   private final Asides flushing;
+  private final Asides scrubbing;
+  private final Lock scrubTurn;
+  private final Path folder;
   private final ReplayBudget.Account unflushed;
   private final AtomicBoolean isReclaiming = new AtomicBoolean();
   private final List<Consumer<WriteBuffer>> staged = new ArrayList<>();
@@ -63,6 +68,9 @@ public final class RocksTable implements Table, AutoCloseable {
     this.asides = new Asides(rocks.readers());
     this.reclaimer = new Reclaimer(this, database, folder, rocks.smallTableBytes);
     this.reclaiming = new Asides(rocks.reclaiming());
+    this.scrubbing = new Asides(Runnable::run);
+    this.scrubTurn = rocks.scrubTurn;
+    this.folder = folder;
     this.flushing = new Asides(rocks.writers());
     this.unflushed = rocks.replayBudget.open(() -> flushing.start(this::flushWithBuffers));
   }
@@ -199,6 +207,7 @@ public final class RocksTable implements Table, AutoCloseable {
     asides.throwIfAnyFailed();
     reclaiming.throwIfAnyFailed();
     flushing.throwIfAnyFailed();
+    scrubbing.throwIfAnyFailed();
     merger.throwIfAnyFailed();
     staged.add(newRow().add(APPLIED_KEY).beginValue().addLong(index).addition);
     rows.add(staged);
@@ -269,6 +278,24 @@ public final class RocksTable implements Table, AutoCloseable {
     }
   }
 
+  /** The scrub covers every commit so far. Any thread may call this. */
+  public TableScrub beginScrub() {
+    return new TableScrub(this, database, folder);
+  }
+
+  /** Gives false instead if the table is closed, or another of the node's is being rewritten. */
+  boolean whileOpen(BooleanSupplier rewrite) {
+    var result = new AtomicBoolean();
+    if (scrubTurn.tryLock()) {
+      try {
+        scrubbing.start(() -> result.set(rewrite.getAsBoolean()));
+      } finally {
+        scrubTurn.unlock();
+      }
+    }
+    return result.get();
+  }
+
   @Override
   public void close() {
     asides.stop();
@@ -285,6 +312,7 @@ public final class RocksTable implements Table, AutoCloseable {
     }
     // Without the locks, since the reclaimer may be waiting for them.
     reclaiming.stop();
+    scrubbing.stop();
     flushing.stop();
     merger.stop();
     unflushed.close();

@@ -1,5 +1,6 @@
 package io.tenure.kv;
 
+import org.rocksdb.ColumnFamilyHandle;
 import java.util.ArrayList;
 import java.util.List;
 import org.rocksdb.CompactionOptions;
@@ -67,7 +68,27 @@ final class StoredRuns {
       if (level > 0) {
         options.setOutputFileSizeLimit(MERGED_FILE_BYTES);
       }
-      db.compactFiles(options, files, level, 0, null);
+      return tryToMerge(db, db.getDefaultColumnFamily(), files, level, options);
+    }
+  }
+
+  /** The same for all the files of one of the {@link ExpiringFamilies}, which stay in level 0. */
+  static boolean tryToMergeAllOf(RocksDB db, ColumnFamilyHandle family) {
+    List<String> files =
+        db.getColumnFamilyMetaData(family).levels().stream()
+            .flatMap(level -> level.files().stream())
+            .map(SstFileMetaData::fileName)
+            .toList();
+    try (var options = new CompactionOptions()) {
+      options.setCompression(Rocks.COMPRESSION);
+      return files.isEmpty() || tryToMerge(db, family, files, 0, options);
+    }
+  }
+
+  private static boolean tryToMerge(
+      RocksDB db, ColumnFamilyHandle family, List<String> files, int level, CompactionOptions options) {
+    try {
+      db.compactFiles(options, family, files, level, 0, null);
       return true;
     } catch (RocksDBException e) {
       return switch (e.getStatus() == null ? Status.Code.Undefined : e.getStatus().getCode()) {

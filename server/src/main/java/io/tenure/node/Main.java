@@ -1,5 +1,6 @@
 package io.tenure.node;
 
+import io.tenure.admin.JurisdictionCommand;
 import io.tenure.admin.ClusterIdCommand;
 import io.tenure.admin.DeadLettersCommand;
 import io.tenure.admin.DrainCommand;
@@ -38,6 +39,7 @@ public final class Main {
           DrainCommand.class,
           RemoveCommand.class,
           MoveSharesCommand.class,
+          JurisdictionCommand.class,
           VouchCommand.class,
           DeadLettersCommand.class,
           SqlCommand.class,

@@ -1,5 +1,6 @@
 package io.tenure.node;
 
+import io.tenure.wire.ClusterMap;
 import io.tenure.cluster.Layout;
 import io.tenure.legacy.OldDamage;
 import io.tenure.store.shard.GroupLocator;
@@ -56,6 +57,32 @@ public record MappedGroups(Supplier<Layout> layout) implements GroupLocator {
   @Override
   public OldDamage oldDamage() {
     return OldDamage.in(layout.get().map());
+  }
+
+  @Override
+  public ClusterMap map() {
+    return layout.get().map();
+  }
+
+  @Override
+  public String jurisdictionOf(String object) {
+    return layout.get().jurisdictions().of(object);
+  }
+
+  @Override
+  public String jurisdictionOfShard(int shard) {
+    return layout.get().poolOf(shard).jurisdiction();
+  }
+
+  @Override
+  public boolean mayHold(String node, int shard) {
+    return layout.get().mayHold(node, layout.get().group(shard));
+  }
+
+  @Override
+  public int rightfulShard(int near, String object) {
+    Layout now = layout.get();
+    return now.canServe() ? now.shardOf(now.shardForNew(object, now.homeRegionOf(near)), object) : 0;
   }
 
   @Override

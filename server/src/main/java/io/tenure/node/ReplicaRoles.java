@@ -1,5 +1,6 @@
 package io.tenure.node;
 
+import io.tenure.wire.ScrubReport;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tenure.admin.VouchRefusal;
@@ -69,7 +70,7 @@ final class ReplicaRoles {
             folder,
             options.store.checkpointBytes,
             options.store.cacheBytes,
-            options.store.shrinkAfter);
+            options.store.shrinkAfter, options.store.eraseWithin);
     MapConfirmationClient confirmations =
         wiring.startWithAnyMap(
             Address.mapConfirmation(options.id),
@@ -171,7 +172,8 @@ final class ReplicaRoles {
   }
 
   private boolean holds(Group group) {
-    return ReplicaNumbers.of(group).containsKey(options.id);
+    return ReplicaNumbers.of(group).containsKey(options.id)
+        && layout.jurisdictions().allows(group.getJurisdiction(), options.region);
   }
 
   private Machine.Factory machinesFor(Group group, ClusterMap map) {
@@ -213,6 +215,11 @@ final class ReplicaRoles {
 
   Map<Integer, DeadLetterCount> deadLetters() {
     return deadLetters.byShard();
+  }
+
+  ScrubReport scrubs() {
+    Layout now = layout;
+    return replicas.scrubs(now::isOrWasShard, now.map().getPurgeRound());
   }
 
   List<Integer> catchingUp() {

@@ -32,10 +32,16 @@ public final class ShareReporters {
 
   /** Adds the shard's report, if the group is a shard that has one. */
   public Report.Led addTo(Report.Led led) {
-    return Optional.ofNullable(byShard.get(led.getGroup()))
-        .flatMap(shard -> shard.shareReporter().report())
-        .map(report -> led.toBuilder().setShares(report).build())
-        .orElse(led);
+    Shard shard = byShard.get(led.getGroup());
+    if (shard == null) {
+      return led;
+    }
+    Report.Led.Builder whole = led.toBuilder();
+    shard.shareReporter().report().ifPresent(whole::setShares);
+    if (shard.purgeReport().getSerializedSize() > 0) {
+      whole.setPurges(shard.purgeReport());
+    }
+    return whole.build();
   }
 
   public void measure(SurveyRequest request) {

@@ -33,7 +33,16 @@ final class StoreOptions {
               + " Default: ${DEFAULT-VALUE}.")
   Duration shrinkAfter;
 
+  @Option(
+      names = "--erase-within",
+      defaultValue = "24h",
+      description =
+          "Store: deleted and overwritten data leaves its files within this time."
+              + " Default: ${DEFAULT-VALUE}.")
+  Duration eraseWithin;
+
   void check() {
+    require(eraseWithin.toSeconds() >= 20, "--erase-within must be at least 20s");
     require(shrinkAfter.toSeconds() >= 5, "--shrink-after must be at least 5s");
     require(checkpointBytes > 0, "--checkpoint-bytes must be positive");
     require(cacheBytes > 0, "--cache-bytes must be positive");

@@ -95,6 +95,7 @@ public final class Checkpointer implements AutoCloseable {
    */
   public void install(Checkpoint checkpoint, CheckpointFolder.Filling filling, Runnable then)
       throws IOException {
+    engine.scrubber.forget();
     Path files;
     try (var olderFiles = new GradualDeleter()) {
       files = folder.add(checkpoint, filling, olderFiles);

@@ -37,6 +37,7 @@ public final class Engine implements AutoCloseable {
   final Intake intake;
   final CheckpointTransfers transfers;
   final Errands errands;
+  final Scrubber scrubber;
   private final Pump pump;
   private final SpareSpace spareSpace;
   private Map<ReplicaId, Long> savedByPeers = Map.of();
@@ -56,6 +57,7 @@ public final class Engine implements AutoCloseable {
     this.links = new PeerLinks(context, latch, pump::flushSoon);
     this.checkpointer = new Checkpointer(this);
     this.transfers = new CheckpointTransfers(this);
+    this.scrubber = new Scrubber(this);
     this.spareSpace = new SpareSpace(context.folder(), this::nanoTime, this::tryToCheckpointEarly);
     this.errands =
         new Errands(
@@ -148,8 +150,12 @@ public final class Engine implements AutoCloseable {
 
   /** Any thread may call this. The log goes in whole files, so its present one is ended too. */
   boolean tryToCheckpointEarly() {
-    log.endFileSoon();
+    endLogFileSoon();
     return checkpointer.tryToBringForward();
+  }
+
+  void endLogFileSoon() {
+    log.endFileSoon();
   }
 
   /** Empty if the log does not hold that entry, which must be committed. */

@@ -63,6 +63,9 @@ final class Proposals implements Log, AutoCloseable {
   private volatile long leadingTerm;
   private volatile boolean mayWait;
 
+  /** As in {@link #keepScrubbed}, or negative if the machine has not asked for that. */
+  volatile long scrubRound = -1;
+
   Proposals(Runnable onProposed, LongSupplier nanoTime, PeerClocks peerClocks, SharedRoom room) {
     this.onProposed = onProposed;
     this.nanoTime = nanoTime;
@@ -139,6 +142,11 @@ final class Proposals implements Log, AutoCloseable {
   @Override
   public void letEntriesWaitForCompany() {
     mayWait = true;
+  }
+
+  @Override
+  public void keepScrubbed(long round) {
+    scrubRound = round;
   }
 
   boolean mayWaitForCompany() {

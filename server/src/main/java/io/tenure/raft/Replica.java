@@ -44,6 +44,7 @@ final class Replica {
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private volatile ReplicaStatus status;
   private volatile boolean isReadyToStop;
+  private volatile ScrubMark lastScrub = ScrubMark.UNKNOWN;
   private Engine engine;
   private RunningReplica member;
   private long startedNanos;
@@ -103,6 +104,10 @@ final class Replica {
 
   boolean isReadyToStop() {
     return isReadyToStop;
+  }
+
+  ScrubMark lastScrub() {
+    return lastScrub;
   }
 
   void place(Placement newer) {
@@ -181,6 +186,8 @@ final class Replica {
             loop.nextTick(member.tick(), () -> tick(latch));
             status = presentStatus();
             isReadyToStop = member.isReadyToStop();
+            engine.scrubber.tick(isUpToDate());
+            lastScrub = engine.scrubber.mark();
           });
     }
   }
@@ -191,6 +198,13 @@ final class Replica {
     return !own.admitted() && context.cannotSave()
         ? own.inDoubt("Its disk is full, or takes no writes. " + own.waitingFor())
         : own;
+  }
+
+  private boolean isUpToDate() {
+    return status.admitted()
+        && status.waitingFor().isEmpty()
+        && !status.leader().isEmpty()
+        && status.catchUp().isEmpty();
   }
 
   /** On a full disk it looks well after every start, until it has to write. */

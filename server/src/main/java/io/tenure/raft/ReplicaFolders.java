@@ -26,6 +26,9 @@ record ReplicaFolders(Path root) {
   private static final String RETIRED = ".retired";
   private static final Pattern NAME = Pattern.compile("(\\d{1,9})(?:-(\\d{1,9}))?(\\.\\w+)?");
 
+  private static final Pattern SET_ASIDE =
+      Pattern.compile("(diverged|before-vouch)-.*|.*\\.(damaged|damaged_earlier|unreadable)");
+
   record Key(int group, int number) {}
 
   static Path damaged(Path folder) {
@@ -60,6 +63,15 @@ record ReplicaFolders(Path root) {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** What salvage, a divergence or a vouch has kept for an operator. */
+  List<Path> setAside() throws IOException {
+    return Files.isDirectory(root)
+        ? Folders.list(root).stream()
+            .filter(folder -> SET_ASIDE.matcher(folder.getFileName().toString()).matches())
+            .toList()
+        : List.of();
   }
 
   boolean isRetired(Key replica) {

@@ -1,5 +1,6 @@
 package io.tenure.raft;
 
+import io.tenure.wire.ScrubReport;
 import com.google.protobuf.Message;
 import io.tenure.group.Machine;
 import io.tenure.kv.Rocks;
@@ -45,14 +46,16 @@ public final class Replicas implements Receiver, AutoCloseable {
    *     kept, so that a replica that is a little behind needs no checkpoint.
    * @param cacheBytes RocksDB's memory, for all groups together
    * @param shrinkAfter how long a voter is silent before its group goes on with the other two
+   * @param eraseWithin how long deleted data may stay in a replica's files
    */
   public record Settings(
-      Path folder, long checkpointBytes, long cacheBytes, Duration shrinkAfter) {}
+      Path folder, long checkpointBytes, long cacheBytes, Duration shrinkAfter, Duration eraseWithin) {}
 
   private final NodeResources shared;
   private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
   private final Map<Integer, CompletableFuture<Void>> removals = new HashMap<>();
   private final ReplicaFolders folders;
+  private final SetAsideFolders setAside;
   private final Map<Integer, Set<Integer>> numbersOnDisk = new HashMap<>();
   private boolean closed;
 
@@ -96,6 +99,7 @@ public final class Replicas implements Receiver, AutoCloseable {
             new AtomicBoolean());
     folders = new ReplicaFolders(settings.folder());
     folders.list().forEach(this::noteOnDisk);
+    setAside = new SetAsideFolders(folders, background);
   }
 
   /**
@@ -146,6 +150,7 @@ public final class Replicas implements Receiver, AutoCloseable {
   private void delete(ReplicaFolders.Key key, long roundedTerm) {
     try {
       folders.retire(key, roundedTerm);
+      var _ = shared.log().retireFiles();
     } catch (IOException e) {
       LOG.warn("Group {}: could not delete its files: {}", key.group(), e.toString());
     }
@@ -172,6 +177,30 @@ public final class Replicas implements Receiver, AutoCloseable {
         .map(Replica::status)
         .sorted(Comparator.comparingInt(ReplicaStatus::group))
         .toList();
+  }
+
+  /**
+   * What this disk may still have of the deleted data of these groups.
+   *
+   * @param round the latest that has begun, which a store without any of those groups has reached
+   */
+  public synchronized ScrubReport scrubs(IntPredicate holdsUsersData, long round) {
+    ScrubReport.Builder report = ScrubReport.newBuilder().setRound(round);
+    numbersOnDisk.forEach(
+        (group, numbers) -> {
+          if (holdsUsersData.test(group) && !(numbers.isEmpty() && removal(group).isDone())) {
+            Replica replica = replicas.get(group);
+            ScrubMark mark =
+                replica != null && numbers.size() == 1 && removal(group).isDone()
+                    ? replica.lastScrub()
+                    : ScrubMark.UNKNOWN;
+            report.setRound(Math.min(report.getRound(), mark.round()));
+            if (mark.isOlderThan(shared.settings().eraseWithin())) {
+              report.addOverdueShards(group);
+            }
+          }
+        });
+    return report.addAllSetAside(setAside.names()).build();
   }
 
   /** By group, the silent nodes that {@link #vouch} would give up. Blocks for a moment. */

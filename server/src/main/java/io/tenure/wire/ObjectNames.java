@@ -8,4 +8,10 @@ public final class ObjectNames {
   public static String typeOf(String object) {
     return object.substring(0, Math.max(0, object.indexOf('/')));
   }
+
+  /** Whether the name, which follows the type, begins so. Tenure's own objects never match. */
+  public static boolean hasPrefix(String object, String prefix) {
+    return object.startsWith(prefix, object.indexOf('/') + 1)
+        && !object.equals(RegistryCalls.OBJECT);
+  }
 }

@@ -11,5 +11,8 @@ public final class Sightings {
     report.getLedList().stream()
         .filter(led -> led.getVotersCount() == 2)
         .forEach(sighting::addShrunk);
+    report.getLedList().stream()
+        .filter(Report.Led::hasPurges)
+        .forEach(led -> sighting.putPurges(led.getGroup(), led.getPurges()));
   }
 }

@@ -51,6 +51,7 @@ final class Group implements AutoCloseable {
 
   /** For the nodes that start from now on. */
   Duration shrinkAfter = Duration.ofHours(1);
+  Duration eraseWithin = Duration.ofHours(24);
 
   /** A map is confirmed once this is done. */
   volatile CompletableFuture<Void> coordinators = CompletableFuture.completedFuture(null);
@@ -113,7 +114,7 @@ final class Group implements AutoCloseable {
   }
 
   private void start(Placement placement, String node, Path disk) {
-    var settings = new Replicas.Settings(disk, checkpointBytes, 16 << 20, shrinkAfter);
+    var settings = new Replicas.Settings(disk, checkpointBytes, 16 << 20, shrinkAfter, eraseWithin);
     Function<Address, Outbox> outboxes =
         from ->
             (to, message) -> {

@@ -83,6 +83,8 @@ public final class OperatorRequests {
   private Optional<String> objectionTo(Wish wish, Layout layout, Census census) {
     if (wasRemoved(wish.getNode(), layout)) {
       return Optional.of(wish.getNode() + " has been removed");
+    } else if (wish.getState() == State.DRAINING) {
+      return layout.node(wish.getNode()).flatMap(new JurisdictionRules(layout)::objectionToDrainOf);
     }
     return layout
         .node(wish.getNode())

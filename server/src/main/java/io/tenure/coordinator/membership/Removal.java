@@ -72,8 +72,8 @@ record Removal(Layout layout, Census census, NodeInfo node) {
     } else if (group.getMembersList().contains(node.getId()) && !hasSuccessor(group, role)) {
       return needed(
           group,
-          "nothing can take its place. Start a %s in region %s, or in a fourth"
-              .formatted(role.name().toLowerCase(Locale.ROOT), node.getRegion()));
+          "nothing can take its place. Start a %s in region %s, or in a fourth%s"
+              .formatted(role.name().toLowerCase(Locale.ROOT), node.getRegion(), group.getJurisdiction().isEmpty() ? "" : " of jurisdiction " + group.getJurisdiction()));
     }
     return Optional.empty();
   }
@@ -108,6 +108,7 @@ record Removal(Layout layout, Census census, NodeInfo node) {
             .toList();
     return layout.map().getNodesList().stream()
         .filter(it -> it.getRolesList().contains(role) && !taken.contains(it.getRegion()))
+        .filter(it -> layout.mayHold(it.getId(), group))
         .anyMatch(it -> layout.isServing(it.getId()) && census.isAlive(it.getId()));
   }
 }

@@ -50,6 +50,23 @@ public final class Workforce {
     }
   }
 
+  private Workforce(Workforce all, String jurisdiction) {
+    this.layout = all.layout;
+    this.census = all.census;
+    this.shunned = all.shunned;
+    alive.addAll(all.alive);
+    gone.addAll(all.gone);
+    all.fit.forEach((role, byRegion) -> fit(role).putAll(byRegion));
+    for (Map<String, List<String>> byRegion : fit.values()) {
+      byRegion.keySet().removeIf(it -> !layout.jurisdictions().allows(jurisdiction, it));
+    }
+  }
+
+  /** The same for the shards of a jurisdiction: no node outside it is fit for any duty. */
+  public Workforce within(String jurisdiction) {
+    return jurisdiction.isEmpty() ? this : new Workforce(this, jurisdiction);
+  }
+
   /** By region, the nodes that may be given a duty in this role. */
   public NavigableMap<String, List<String>> fit(Role role) {
     return fit.computeIfAbsent(role, _ -> new TreeMap<>());

@@ -80,7 +80,7 @@ public final class Evacuation {
         Optional<String> successor = moves.seatsOf(group).next(group.getHome(), staying);
         successor.ifPresentOrElse(
             it -> moves.replaceFounder(group, member, it),
-            () -> group.setHindrance(noSuccessorFor(member, Role.STORE)));
+            () -> group.setHindrance(noSuccessorFor(group, member, Role.STORE)));
         if (successor.isPresent()) {
           return;
         }
@@ -129,7 +129,7 @@ public final class Evacuation {
         moves.start(group, member, group.getLeaving());
       }
     } else if (successor.isEmpty()) {
-      group.setHindrance(noSuccessorFor(member, seats.role));
+      group.setHindrance(noSuccessorFor(group, member, seats.role));
     } else if (mayLose(group, member) && moves.hasRoomToRelieve(successor.get())) {
       moves.start(group, member, successor.get());
     }
@@ -147,9 +147,10 @@ public final class Evacuation {
         && workforce.layout.node(leaving).orElseThrow().getRolesList().contains(role);
   }
 
-  private static String noSuccessorFor(String member, Role role) {
-    return "%s cannot be replaced: there is no other %s in its region, or in a fourth"
-        .formatted(member, role.name().toLowerCase(Locale.ROOT));
+  private static String noSuccessorFor(Group.Builder group, String member, Role role) {
+ String within = group.getJurisdiction().isEmpty() ? "" : " of jurisdiction " + group.getJurisdiction();
+    return "%s cannot be replaced: there is no other %s in its region, or in a fourth%s"
+        .formatted(member, role.name().toLowerCase(Locale.ROOT), within);
   }
 
   private boolean mayLose(Group.Builder group, String member) {

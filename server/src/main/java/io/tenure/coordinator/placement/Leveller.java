@@ -50,7 +50,11 @@ public final class Leveller {
     }
     List<Group.Builder> shards =
         groups.stream().filter(it -> it.getKind() == Group.Kind.SHARD && isFree(it)).toList();
-    new HomeMix(workforce, moves, shards).level();
+    for (String jurisdiction : workforce.layout.jurisdictions().namesWithNone()) {
+      List<Group.Builder> within =
+          shards.stream().filter(it -> it.getJurisdiction().equals(jurisdiction)).toList();
+      new HomeMix(workforce, moves, within).level();
+    }
   }
 
   private boolean isFree(Group.Builder group) {

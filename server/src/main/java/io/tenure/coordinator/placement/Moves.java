@@ -1,12 +1,12 @@
 package io.tenure.coordinator.placement;
 
+import java.util.HashMap;
 import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.membership.Workforce;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
 import io.tenure.wire.Role;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -16,8 +16,14 @@ public final class Moves {
   private static final int IN_A_SMALL_CLUSTER = 2;
   private static final int STORES_PER_MOVE = 10;
 
+  private record Sort(Group.Kind kind, String jurisdiction) {
+    Sort(Group.Builder group) {
+      this(group.getKind(), group.getJurisdiction());
+    }
+  }
+
   private final Workforce workforce;
-  private final Map<Group.Kind, Seats> seats = new EnumMap<>(Group.Kind.class);
+  private final Map<Sort, Seats> seats = new HashMap<>();
   private final List<Group.Builder> underWay = new ArrayList<>();
   private final int limit;
   private final long relieving;
@@ -28,7 +34,7 @@ public final class Moves {
     this.limit = Math.max(IN_A_SMALL_CLUSTER, workforce.count(Role.STORE) / STORES_PER_MOVE);
     for (Group.Builder group : map.getGroupsBuilderList()) {
       seats.computeIfAbsent(
-          group.getKind(), kind -> new Seats(kind, map.getGroupsOrBuilderList(), workforce));
+          new Sort(group), it -> new Seats(it.kind, it.jurisdiction, map.getGroupsOrBuilderList(), workforce));
       // One that waits for a silent member copies nothing, and must not hold up the others.
       if (isMoving(group) && group.getMembersList().stream().allMatch(workforce::isAlive)) {
         underWay.add(group);
@@ -46,7 +52,7 @@ public final class Moves {
   }
 
   Seats seatsOf(Group.Builder group) {
-    return seats.get(group.getKind());
+    return seats.get(new Sort(group));
   }
 
   /** A repair or a drain does not queue behind moves that only level. */

@@ -1,5 +1,7 @@
 package io.tenure.coordinator.placement;
 
+import io.tenure.cluster.Pool;
+import io.tenure.wire.Jurisdictions;
 import io.tenure.coordinator.Policy;
 import io.tenure.coordinator.membership.Workforce;
 import io.tenure.wire.ClusterMap;
@@ -32,10 +34,15 @@ public final class Placer {
       return;
     }
     if (isFirst) {
-      add(Group.Kind.PARTITION, partitionHomes(new Centre(workforce.layout, regions).regions()));
+      add(Group.Kind.PARTITION, Jurisdictions.NONE, partitionHomes(new Centre(workforce.layout, regions).regions()));
     }
     boolean areAllHere = isFirst && workforce.count(Role.STORE) == policy.initialStores();
-    add(Group.Kind.SHARD, shardHomes(regions, areAllHere || areArrivalsOver));
+    for (String jurisdiction : workforce.layout.jurisdictions().namesWithNone()) {
+      List<String> within = List.copyOf(workforce.within(jurisdiction).fit(Role.STORE).keySet());
+      if (within.size() >= Seats.MEMBERS) {
+        add(Group.Kind.SHARD, jurisdiction, shardHomes(jurisdiction, within, areAllHere || areArrivalsOver));
+      }
+    }
   }
 
   private List<String> partitionHomes(List<String> centre) {
@@ -47,12 +54,12 @@ public final class Placer {
   }
 
   /** A region's first shard never waits, or its new names would get homes elsewhere for good. */
-  private List<String> shardHomes(List<String> regions, boolean forAllStores) {
+  private List<String> shardHomes(String jurisdiction, List<String> regions, boolean forAllStores) {
     List<Group> shards = workforce.layout.groups(Group.Kind.SHARD);
     List<String> homes = new ArrayList<>();
     for (String region : regions) {
       int stores = forAllStores ? workforce.fit(Role.STORE, region).size() : 1;
-      long there = shards.stream().filter(shard -> shard.getHome().equals(region)).count();
+      long there = shards.stream().map(Pool::of).filter(new Pool(jurisdiction, region)::equals).count();
       for (long i = there; i < (long) stores * policy.shardsPerStore(); i++) {
         homes.add(region);
       }
@@ -64,8 +71,8 @@ public final class Placer {
    * All get their second members before any gets its third, which has the freer choice. Homes take
    * turns, or the first would put all its thirds into the emptiest region.
    */
-  private void add(Group.Kind kind, List<String> homes) {
-    var seats = new Seats(kind, map.getGroupsOrBuilderList(), workforce);
+  private void add(Group.Kind kind, String jurisdiction, List<String> homes) {
+    var seats = new Seats(kind, jurisdiction, map.getGroupsOrBuilderList(), workforce);
     List<List<Group.Builder>> rounds = new ArrayList<>();
     Map<String, Integer> counts = new HashMap<>();
     for (String home : homes) {
@@ -74,7 +81,7 @@ public final class Placer {
       if (round == rounds.size()) {
         rounds.add(new ArrayList<>());
       }
-      rounds.get(round).add(map.addGroupsBuilder().setId(id).setKind(kind).setHome(home));
+      rounds.get(round).add(map.addGroupsBuilder().setId(id).setKind(kind).setHome(home).setJurisdiction(jurisdiction));
     }
     List<Group.Builder> groups = rounds.stream().flatMap(List::stream).toList();
     for (int seat = 0; seat < Seats.MEMBERS; seat++) {

@@ -1,5 +1,6 @@
 package io.tenure.coordinator.placement;
 
+import io.tenure.cluster.Pool;
 import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -63,9 +64,10 @@ public final class Refuges {
   public void name(ClusterMap.Builder map) {
     map.getGroupsBuilderList().stream()
         .filter(group -> group.getKind() == Group.Kind.SHARD)
-        .collect(groupingBy(Group.Builder::getHome))
+        .collect(groupingBy(Pool::of))
         .forEach(
-            (home, shards) -> {
+            (pool, shards) -> {
+ String home = pool.home();
               if (shards.size() == 1 || isOnlyForStorage(home)) {
                 shards.forEach(Group.Builder::clearRefuge);
               } else if (cores.containsKey(home) || !hasStores(home)) {

@@ -18,7 +18,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Counts the replicas that each node has in groups of one kind, and finds the node for another.
+ * Counts the replicas that each node has in groups of one kind and one jurisdiction, and finds the
+ * node for another. Every new replica is chosen here, so none lies outside its jurisdiction.
  *
  * <p>A group's members are in three regions, so that every quorum spans two. The first leads, at
  * home. The second is in the nearest other region, since every write waits for it. No write waits
@@ -60,10 +61,10 @@ public final class Seats {
   private final Map<Vacancy, Optional<String>> bestMembers = new HashMap<>();
   private final Map<String, String> bestLeaders = new HashMap<>();
 
-  Seats(Group.Kind kind, List<? extends GroupOrBuilder> groups, Workforce workforce) {
+  Seats(Group.Kind kind, String jurisdiction, List<? extends GroupOrBuilder> groups, Workforce workforce) {
     this.role = kind == Group.Kind.MAP ? Role.COORDINATOR : Role.STORE;
-    this.workforce = workforce;
-    groups.stream().filter(group -> group.getKind() == kind).forEach(group -> count(group, 1));
+    this.workforce = workforce.within(jurisdiction);
+    groups.stream().filter(group -> group.getKind() == kind && group.getJurisdiction().equals(jurisdiction)).forEach(group -> count(group, 1));
   }
 
   /** Gives the group these members, in this order. */

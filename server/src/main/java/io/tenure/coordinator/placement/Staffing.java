@@ -1,5 +1,6 @@
 package io.tenure.coordinator.placement;
 
+import io.tenure.cluster.Pool;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingInt;
 
@@ -42,8 +43,8 @@ public final class Staffing {
   /** A new coordinator has heard from every host that runs by then. */
   private static final Duration RECALL_AFTER = Duration.ofSeconds(3);
 
-  /** The shards of one home, as served from one region that has one place in their lines. */
-  private record Duty(String home, String region, int place) {}
+  /** The shards of one pool, as served from one region that has one place in their lines. */
+  private record Duty(Pool pool, String region, int place) {}
 
   private record Post(Group.Builder shard, String region, int leastHosts) {}
 
@@ -75,7 +76,7 @@ public final class Staffing {
       for (int i = 0; i < regions.size(); i++) {
         posts.add(new Post(shard, regions.get(i), LEAST_HOSTS.get(i)));
         if (i < REGIONS_WITH_SHARES) {
-          var duty = new Duty(shard.getHome(), regions.get(i), i);
+          var duty = new Duty(Pool.of(shard), regions.get(i), i);
           duties.computeIfAbsent(duty, _ -> new ArrayList<>()).add(shard);
         }
       }
@@ -86,12 +87,13 @@ public final class Staffing {
     shards.forEach(this::list);
   }
 
-  /** Those of its members that have hosts, and the first in line that has any. */
+  /** Those of its members that have hosts, and the first in line within its jurisdiction that has any. */
   private List<String> regionsOf(Group.Builder shard) {
     List<String> ofMembers = shard.getMembersList().stream().map(layout::regionOf).toList();
     List<String> staffed =
         Stream.concat(ofMembers.stream(), layout.regions().stream())
             .distinct()
+            .filter(it -> layout.jurisdictions().allows(shard.getJurisdiction(), it))
             .filter(it -> hasHosts(shard, it))
             .sorted(layout.lineOfSuccession(shard))
             .toList();

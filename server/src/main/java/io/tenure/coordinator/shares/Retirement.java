@@ -82,6 +82,7 @@ final class Retirement {
             .setId(shard.getId())
             .setKind(Group.Kind.SHARD)
             .setHome(shard.getHome())
+            .setJurisdiction(shard.getJurisdiction())
             .setFounded(shard.getFounded())
             .setRoundedTerm(shard.getRoundedTerm())
             .setShareTable(shard.getShareTable());

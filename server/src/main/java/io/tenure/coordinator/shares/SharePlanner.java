@@ -1,5 +1,7 @@
 package io.tenure.coordinator.shares;
 
+import io.tenure.coordinator.purges.Purges;
+import io.tenure.cluster.Pool;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -61,7 +63,7 @@ public final class SharePlanner {
   public final TransferWishes wishes = new TransferWishes();
   private final Retirement retirement;
   private final Announcements openings = new Announcements(Duration.ZERO);
-  private final Map<String, Region> regions = new TreeMap<>();
+  private final Map<Pool, Region> regions = new TreeMap<>();
   private final Map<Integer, Long> abortedNanos = new HashMap<>();
   private long sampledNanos;
 
@@ -86,7 +88,7 @@ public final class SharePlanner {
   public List<SurveyRequest> surveysFor(Report report, Layout layout) {
     List<SurveyRequest> requests = new ArrayList<>();
     for (Report.Led led : report.getLedList()) {
-      Region region = regions.get(layout.homeRegionOf(led.getGroup()));
+      Region region = regions.get(layout.poolOf(led.getGroup()));
       long survey = region == null || !led.hasShares() ? 0 : region.loads.wantedSurvey();
       if (survey != 0 && survey != led.getShares().getSizes().getSurvey()) {
         requests.add(SurveyRequest.newBuilder().setShard(led.getGroup()).setSurvey(survey).build());
@@ -99,7 +101,7 @@ public final class SharePlanner {
   public List<ShardLoad> loads(Layout layout) {
     List<ShardLoad> loads = new ArrayList<>();
     for (Group shard : layout.groups(Group.Kind.SHARD)) {
-      Region region = regions.get(shard.getHome());
+      Region region = regions.get(Pool.of(shard));
       Holding holding = region == null ? null : region.loads.of(shard.getId());
       if (holding != null) {
         ShardLoad.Builder load = ShardLoad.newBuilder().setShard(shard.getId());
@@ -166,12 +168,15 @@ public final class SharePlanner {
       budget =
           Math.max(TRANSFERS_IN_A_SMALL_CLUSTER, stores / STORES_PER_TRANSFER)
               - reports.keySet().stream().filter(it -> shards.get(it).hasTransfer()).count();
+      if (Purges.forbidTransfers(map)) {
+        budget = 0;
+      }
       for (Transfer wished : wishes.standing(layout, nowNanos)) {
         order(wished);
         free.removeAll(List.of(wished.from(), wished.to()));
       }
       shards.values().stream()
-          .collect(groupingBy(Group.Builder::getHome, TreeMap::new, toList()))
+          .collect(groupingBy(Pool::of, TreeMap::new, toList()))
           .forEach((region, there) -> planRegion(region, there, mayLevel));
       idle.removeIf(shard -> reports.get(shard).getHoldsSnapshot());
       retirement.removeEmpty(map, idle, layout, census);
@@ -206,7 +211,7 @@ public final class SharePlanner {
         moved.andNot(ShareTables.kept(shard.getShareTable()));
         if (moved.isEmpty()) {
           abortedNanos.put(shard.getId(), nowNanos);
-          regionNamed(shard.getHome()).limits.aborted(shard.getId(), nowNanos);
+          regionNamed(Pool.of(shard)).limits.aborted(shard.getId(), nowNanos);
         }
         // The order stands until the map also shows that the target has the shares.
         moved.andNot(
@@ -232,7 +237,7 @@ public final class SharePlanner {
       free.removeIf(shard -> !shards.get(shard).getLeaving().isEmpty());
     }
 
-    private Region regionNamed(String name) {
+    private Region regionNamed(Pool name) {
       if (regions.isEmpty()) {
         sampledNanos = nowNanos;
       }
@@ -243,7 +248,7 @@ public final class SharePlanner {
       Stream.concat(
               layout.groups(Group.Kind.SHARD).stream(),
               layout.map().getRetiredShardsList().stream())
-          .collect(groupingBy(Group::getHome))
+          .collect(groupingBy(Pool::of))
           .forEach(
               (name, there) -> {
                 RegionLoads loads = regionNamed(name).loads;
@@ -270,9 +275,9 @@ public final class SharePlanner {
       }
     }
 
-    private void planRegion(String name, List<Group.Builder> there, boolean mayLevel) {
+    private void planRegion(Pool name, List<Group.Builder> there, boolean mayLevel) {
       Region region = regions.get(name);
-      retirement.mark(name, there, layout, nowNanos);
+      retirement.mark(name.home(), there, layout, nowNanos);
       region.limits.forgetOldAborts(nowNanos);
       List<Integer> staying =
           there.stream().filter(it -> !it.getIsRetiring()).map(Group.Builder::getId).toList();
@@ -282,7 +287,7 @@ public final class SharePlanner {
       boolean awaitsFirstSurvey =
           region.loads.wantedSurvey() != 0 && retiring.stream().noneMatch(region.loads::isMeasured);
       if (!retiring.isEmpty()
-          && retirement.hasStoppedShrinking(name, nowNanos)
+          && retirement.hasStoppedShrinking(name.home(), nowNanos)
           && !awaitsFirstSurvey) {
         new Emptying(retiring, staying, region.loads, region.limits, layout)
             .plan(shard -> budget > 0 && free.contains(shard), this::order);
@@ -304,7 +309,7 @@ public final class SharePlanner {
 
     private void order(Transfer wanted) {
       if (budget > 0 && free.contains(wanted.from()) && free.contains(wanted.to())) {
-        Region region = regions.get(layout.homeRegionOf(wanted.from()));
+        Region region = regions.get(layout.poolOf(wanted.from()));
         Transfer transfer = region.limits.firstPartOf(wanted);
         // A map that was recovered from the nodes' copies may be behind the shards' logs.
         long lastId = Math.max(map.getVersion(), reports.get(wanted.from()).getLastEndedOrder());

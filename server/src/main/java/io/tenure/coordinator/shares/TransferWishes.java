@@ -67,6 +67,8 @@ public final class TransferWishes {
       return Optional.of("there is no shard " + (layout.isShard(from) ? to : from));
     } else if (from == to || !layout.homeRegionOf(from).equals(layout.homeRegionOf(to))) {
       return Optional.of("shares move only between two different shards of one region");
+    } else if (!layout.poolOf(from).equals(layout.poolOf(to))) {
+      return Optional.of("no share crosses the border of a jurisdiction");
     } else if (layout.group(to).getIsRetiring()) {
       return Optional.of("shard %d is retiring, and takes no shares".formatted(to));
     }

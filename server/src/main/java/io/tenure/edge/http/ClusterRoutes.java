@@ -25,13 +25,16 @@ final class ClusterRoutes {
   private ClusterRoutes() {}
 
   static boolean has(String path) {
-    return path.equals(STATUS) || NODE.matcher(path).matches() || TransferRoute.has(path);
+    return path.equals(STATUS) || NODE.matcher(path).matches() || TransferRoute.has(path) || JurisdictionRoute.has(path);
   }
 
   static CompletableFuture<EncodedResponse> serve(
       FullHttpRequest request, String path, ClusterControls cluster) throws Refusal {
     if (TransferRoute.has(path)) {
       return TransferRoute.serve(request, path, cluster);
+    }
+    if (JurisdictionRoute.has(path)) {
+      return JurisdictionRoute.serve(request, path, cluster).thenApply(it -> responseTo(it, ""));
     }
     Matcher node = NODE.matcher(path);
     if (!node.matches()) {

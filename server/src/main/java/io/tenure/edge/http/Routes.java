@@ -128,7 +128,8 @@ final class Routes {
     if (path.equals(NAMES)) {
       access.admitAnyClient(request, client.channel());
       allow(request, POST);
-      client.answer(edge().generateName(request.headers().get(HOME, ""), UNGUESSABLE));
+      String within = Inputs.parameters(query).getOrDefault("jurisdiction", "");
+      client.answer(edge().generateName(within, request.headers().get(HOME, ""), UNGUESSABLE));
       return;
     }
     if (path.equals(GENERATION)) {

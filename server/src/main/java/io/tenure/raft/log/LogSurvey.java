@@ -36,6 +36,14 @@ public record LogSurvey(List<Stretch> stretches, boolean endsBadly) {
     return new LogSurvey(stretches.isEmpty() ? List.of(new Stretch(1)) : stretches, endsBadly);
   }
 
+  /** Where a log's files begin. This one may be asked of a replica that runs. */
+  public static long firstIndexIn(Path folder) throws IOException {
+    return filesIn(folder).stream()
+        .mapToLong(file -> Segments.firstIndexOf(file).orElseThrow())
+        .min()
+        .orElse(0);
+  }
+
   static List<Path> filesIn(Path folder) throws IOException {
     return Files.notExists(folder)
         ? List.of()

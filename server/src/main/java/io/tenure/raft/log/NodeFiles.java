@@ -57,6 +57,7 @@ final class NodeFiles {
   // These are guarded by this object's lock, which is never held while a disk is waited for.
   private final Deque<File> free = new ArrayDeque<>();
   private final List<Kept> kept = new ArrayList<>();
+  private long lastRetiredNumber;
 
   /** No replica may be running. It changes nothing on disk. */
   NodeFiles(Path folder, Predicate<Path> canBeDirect) throws IOException {
@@ -100,7 +101,11 @@ final class NodeFiles {
       Folders.create(folder);
       isFolderSynced = true;
     }
-    return Files.createFile(Segments.fileIn(folder, ++lastNumber));
+    return Files.createFile(Segments.fileIn(folder, nextNumber()));
+  }
+
+  private synchronized long nextNumber() {
+ return ++lastNumber;
   }
 
   /**
@@ -115,15 +120,34 @@ final class NodeFiles {
       if (tags.isEmpty() && !lap.hasFailed()) {
         cutIfDue(lap.file, lap.usedBytes(), nowNanos);
         synchronized (this) {
-          lap.file.freedNanos = nowNanos;
-          free.add(lap.file);
+          if (numberOf(lap.file.path) > lastRetiredNumber) {
+            lap.file.freedNanos = nowNanos;
+            free.add(lap.file);
+            return;
+          }
         }
-        return;
       }
     } catch (IOException e) {
       LOG.debug("Could not free {}", lap.file.path, e);
     }
     keep(lap.file.path, tags);
+  }
+
+  /** Returns the number of the last file that is not to be used again. */
+  synchronized long retireAll() {
+    while (!free.isEmpty()) {
+      keep(free.removeFirst().path, List.of());
+    }
+    lastRetiredNumber = lastNumber;
+    return lastRetiredNumber;
+  }
+
+  boolean areGoneThrough(long number) throws IOException {
+    return LogSurvey.filesIn(folder).stream().allMatch(path -> numberOf(path) > number);
+  }
+
+  private static long numberOf(Path file) {
+    return Segments.firstIndexOf(file).orElseThrow();
   }
 
   private synchronized void keep(Path path, List<Tag> tags) {

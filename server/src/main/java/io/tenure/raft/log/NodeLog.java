@@ -99,6 +99,22 @@ public final class NodeLog implements AutoCloseable {
     return new QueuedLog(this, own, latch, background);
   }
 
+  /**
+   * No file that exists now is used again, so that all its records soon leave the disk. Any thread
+   * may call this. The result is for {@link #areGoneThrough}.
+   */
+  public long retireFiles() {
+    long number = files.retireAll();
+    background.execute(() -> files.deleteStale(now()));
+    return number;
+  }
+
+  /** It waits for the disk. */
+  public boolean areGoneThrough(long number) throws IOException {
+    files.deleteStale(now());
+    return files.areGoneThrough(number);
+  }
+
   void ask(QueuedLog log, long withinNanos) {
     requests.ask(log, withinNanos);
   }

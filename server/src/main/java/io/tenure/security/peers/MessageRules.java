@@ -151,6 +151,7 @@ public final class MessageRules {
     allow(Question.KindCase.NEW_HOME, REPLICA);
     allow(Question.KindCase.TRANSFER_PIECE, REPLICA);
     allow(Question.KindCase.TRANSFER_VERDICT, REPLICA);
+    allow(Question.KindCase.LEFT_RESULTS, REPLICA);
 
     // Deploys. These only prompt a host to look. It runs no code without the deployer's signature.
     allow(CodeRequest.class, EDGE);

@@ -1,5 +1,6 @@
 package io.tenure.store.shard;
 
+import io.tenure.wire.ClusterMap;
 import io.tenure.legacy.OldDamage;
 import io.tenure.wire.TransferOrder;
 import java.util.List;
@@ -70,6 +71,31 @@ public interface GroupLocator {
 
   /** The shard in which a generated name begins, or 0 for any other name. */
   default int generatedHome(String object) {
+    return 0;
+  }
+
+  /** Only its jurisdictions and its purges are read. */
+  default ClusterMap map() {
+    return ClusterMap.getDefaultInstance();
+  }
+
+  /** The jurisdiction that an object belongs to by its name, or empty. */
+  default String jurisdictionOf(String object) {
+    return "";
+  }
+
+  /** The jurisdiction of a shard's objects, or empty. */
+  default String jurisdictionOfShard(int shard) {
+    return "";
+  }
+
+  /** Whether the node lies where it may run this shard's objects. */
+  default boolean mayHold(String node, int shard) {
+    return true;
+  }
+
+  /** The shard nearest to this one that the object belongs in, or 0 if none is known. */
+  default int rightfulShard(int near, String object) {
     return 0;
   }
 

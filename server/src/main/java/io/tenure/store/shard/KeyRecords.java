@@ -321,9 +321,13 @@ final class KeyRecords {
       return FoundKey.newBuilder().setExpired(true).build();
     }
     byte[] result = table.get(row);
-    return result == null
-        ? FoundKey.getDefaultInstance()
-        : FoundKey.newBuilder().setRecord(Records.parse(KeyRecord.parser(), result)).build();
+    if (result == null) {
+      return FoundKey.getDefaultInstance();
+    }
+    KeyRecord record = Records.parse(KeyRecord.parser(), result);
+    return record.getIsWithdrawn()
+        ? FoundKey.newBuilder().setExpired(true).build()
+        : FoundKey.newBuilder().setRecord(record).build();
   }
 
   /**

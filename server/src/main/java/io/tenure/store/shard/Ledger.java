@@ -38,6 +38,7 @@ final class Ledger {
   final ShardShares shares;
   final TransferRules transfers;
   final TappedTable tap;
+  final PurgeRules purges;
   private final Table table;
   final ServedDeadLetters servedDeadLetters;
   final Leases leases;
@@ -52,6 +53,7 @@ final class Ledger {
     this.heirs = new Heirs(table, tenancies);
     this.contents = new Contents(table, eventsKept);
     this.keys = new KeyRecords(table, this::lease);
+    this.purges = new PurgeRules(table, keys);
     this.alarms = new AlarmIndex(table);
     this.names = new NameIndex(table);
     this.deadLetters = new DeadLetterIndex(table);

@@ -47,6 +47,7 @@ final class Moves {
   final PeerClient peers;
   final Departures departures;
   final HomeAudit audit;
+  final Border border;
   private final Machine.Parts parts;
   private final Leadership leadership;
   private final ProposalBatcher batcher;
@@ -83,6 +84,7 @@ final class Moves {
     this.ledger = ledger;
     this.batcher = batcher;
     this.groups = groups;
+    this.border = new Border(parts.group(), ledger, groups);
     this.departures = new Departures(parts.loop(), ledger.moves);
     this.isHeldForBackup = isHeldForBackup;
     this.audit = new HomeAudit(parts, this, batcher);
@@ -99,6 +101,10 @@ final class Moves {
 
   private void consider(Address asker, Question question, int entriesToWait) {
     if (!leadership.leads()) {
+      leadership.decline(asker, question);
+      return;
+    }
+    if (question.getMovePiece().getNumber() == 1 && border.barsArrival(question.getObject())) {
       leadership.decline(asker, question);
       return;
     }
@@ -131,7 +137,7 @@ final class Moves {
     } else if (question.getMove().hasMoves() && audit.holdsBack(question.getObject())) {
       leadership.decline(asker, question);
       return;
-    } else if (question.getMove().hasMoves() && mayBegin(question.getMove())) {
+    } else if (question.getMove().hasMoves() && mayBegin(question.getObject(), question.getMove())) {
       proposeIfAtHome(command.setRequest(question.getMove()));
     }
     // The question may be large, and the log slow.
@@ -153,12 +159,36 @@ final class Moves {
           HomeProofs.questionAbout(object),
           answer -> {
             unproved.remove(object);
-            if (leadsHere(answer.getHome(), object) && mayBegin(request.getRequest())) {
+            if (leadsHere(answer.getHome(), object) && mayBegin(object, request.getRequest())) {
               propose(request);
             }
             return true;
           });
     }
+  }
+
+  /**
+   * Begins to move a stranger to where it belongs, unless it is leaving or has to wait. Its name must
+   * be proved to live here. Returns whether it did.
+   */
+  boolean sendAway(String object) {
+    Lease lease = ledger.lease(object);
+    MoveRequest.Builder request =
+        MoveRequest.newBuilder()
+            .setToShard(groups.rightfulShard(shard(), object))
+            .setMoves(lease.getMoves());
+    if (lease.hasFollowing()) {
+      request.setFollowing(lease.getFollowing());
+    }
+    boolean begins =
+        lease.getLeavingTo() == 0
+            && !MoveRules.isBlocked(lease)
+            && !audit.holdsBack(object)
+            && mayBegin(object, request.build());
+    if (begins) {
+      propose(MoveCommand.newBuilder().setObject(object).setRequest(request));
+    }
+    return begins;
   }
 
   boolean leadsHere(int home, String object) {
@@ -170,11 +200,19 @@ final class Moves {
     return !ledger.shares.isGone(object) && MoveRules.hasOwnCommits(ledger.lease(object));
   }
 
-  private boolean mayBegin(MoveRequest request) {
+  private boolean mayBegin(String object, MoveRequest request) {
     int target = request.getToShard();
+    if (!border.belongsIn(target, object)) {
+      return false;
+    }
     return target == shard()
         ? request.getStays()
         : !request.getStays() && hasRoomForMoveTo(target) && groups.isShard(target);
+  }
+
+  long roomForMoves() {
+    return limits.get().moves()
+        - outgoing.values().stream().filter(it -> it.silentTarget().isEmpty()).count();
   }
 
   /** A shard that is down gets no further moves, and those that wait for it hold up no others. */

@@ -1,5 +1,7 @@
 package io.tenure.store.shard;
 
+import io.tenure.wire.ObjectNames;
+import io.tenure.wire.PurgeState;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.group.Records;
@@ -23,13 +25,13 @@ final class ObjectExporter implements Exporter {
       page.setKeyClock(ByteString.copyFrom(clock));
     }
     var shares = new BackedUpShares(snapshot, wanted);
-    return Exporter.fill(page, snapshot, wanted, (key, value) -> add(key, value, shares, page))
+    return Exporter.fill(page, snapshot, wanted, (key, value) -> add(key, value, shares, snapshot, page))
         // A lookup in a snapshot that was closed meanwhile has found nothing.
         .filter(_ -> clock == null || snapshot.get(Rows.keyClock()) != null);
   }
 
   private static void add(
-      byte[] key, byte[] value, BackedUpShares shares, ExportPage.Builder page) {
+      byte[] key, byte[] value, BackedUpShares shares, Snapshot snapshot, ExportPage.Builder page) {
     switch (RowKey.of(key)) {
       case RowKey.Unknown _ -> throw new UnknownRowException(key);
       case RowKey.ShardRow _ -> {}
@@ -41,6 +43,7 @@ final class ObjectExporter implements Exporter {
         piece.setKeyHashes(piece.getKeyHashes().concat(hash));
       }
       case RowKey.HashedResultRow row when hasExpired(row, value, page) -> {}
+      case RowKey.KeyResultRow row when isHandedOn(row, value, snapshot) -> {}
       case RowKey.Owned row ->
           pieceOf(row.object(), page)
               .addRows(
@@ -48,6 +51,14 @@ final class ObjectExporter implements Exporter {
                       .setKey(UnsafeByteOperations.unsafeWrap(key))
                       .setValue(UnsafeByteOperations.unsafeWrap(value)));
     }
+  }
+
+  /** The shard that has the object has this result too, and the mark must not replace it there. */
+  private static boolean isHandedOn(RowKey.KeyResultRow row, byte[] value, Snapshot snapshot) {
+    return PurgeRules.isWithdrawn(UnsafeByteOperations.unsafeWrap(value))
+        && snapshot.get(Rows.purgeState()) instanceof byte[] state
+        && Records.parse(PurgeState.parser(), state).getClosedPrefixesList().stream()
+            .anyMatch(prefix -> ObjectNames.hasPrefix(row.object(), prefix));
   }
 
   /** Such a row stays in the table until its whole period has expired. */

@@ -41,6 +41,7 @@ sealed interface RowKey {
         || Arrays.equals(key, Rows.keyClock())
         || Arrays.equals(key, Rows.shareTable())
         || Arrays.equals(key, Rows.transferState())
+        || Arrays.equals(key, Rows.purgeState())
         || startsWith(key, Rows.alarms())
         || startsWith(key, Rows.deadLetters())
         || Arrays.equals(key, Rows.deadLetterCount())

@@ -58,6 +58,11 @@ final class Rows {
     return new byte[] {'c', 't'};
   }
 
+  /** The record of {@link PurgeRules}. */
+  static byte[] purgeState() {
+    return new byte[] {'c', 'x'};
+  }
+
   /** A series, by time and then by object. */
   static byte[] alarms() {
     return "alarm".getBytes(UTF_8);

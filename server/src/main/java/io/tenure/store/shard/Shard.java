@@ -1,5 +1,6 @@
 package io.tenure.store.shard;
 
+import io.tenure.wire.PurgeReport;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
@@ -63,6 +64,8 @@ public final class Shard implements Machine {
   private final BackupRequests backups;
   private final Moves moves;
   private final Transfers transfers;
+  private final Purging purging;
+  private final GroupLocator groups;
   private final HomeProofs homes;
   private final HeldBatches held;
   private final UnusedNames unused;
@@ -107,7 +110,9 @@ public final class Shard implements Machine {
     this.moves = new Moves(parts, leadership, ledger, batcher, groups, backups::holdsMessages);
     this.homes = new HomeProofs(parts, ledger, groups, moves.peers);
     this.held = new HeldBatches(homes, this::submit);
-    this.unused = new UnusedNames(parts, leadership, ledger, batcher, homes, moves.audit);
+    this.unused = new UnusedNames(parts, leadership, ledger, batcher, homes, moves);
+    this.groups = groups;
+    this.purging = new Purging(parts, leadership, batcher, moves, backups::holdsMessages);
     this.looks = new Looks(parts, ledger, unused, homes, reservations, new Scans(parts));
     this.transfers =
         new Transfers(parts, leadership, batcher, moves, unused.trials, backups::holdsMessages);
@@ -124,6 +129,7 @@ public final class Shard implements Machine {
             it -> expiry.isSteady(it, loop.nanoTime()));
     this.lastTickNanos = loop.nanoTime();
     observe(loop.nanoTime());
+    parts.log().keepScrubbed(ledger.purges.state().getArchivedRound());
     loop.every(TICK, this::tick);
   }
 
@@ -138,9 +144,20 @@ public final class Shard implements Machine {
     return this;
   }
 
+  /** For a shard with an archive. It says up to which round the purges have been made there. */
+  public Shard awaitingPurgesOfArchive(LongSupplier purgedRound) {
+    purging.archivedRound = purgedRound;
+    return this;
+  }
+
   /** The second copies that this replica keeps. Any thread may ask. */
   public Stream<String> secondCopies() {
     return ledger.secondCopies.objects().filter(object -> !ledger.shares.isGone(object));
+  }
+
+  /** It is empty unless this replica leads. Any thread may ask. */
+  public PurgeReport purgeReport() {
+    return purging.report();
   }
 
   public ShareReporter shareReporter() {
@@ -163,6 +180,7 @@ public final class Shard implements Machine {
       case Question question when question.hasMove() && unused.mustWait(question.getObject()) ->
           leadership.decline(from, question);
       case Question question when Moves.includes(question) -> moves.consider(from, question);
+      case Question question when question.hasLeftResults() -> purging.leftBehind.consider(from, question);
       case Answer answer -> moves.peers.answered(from.node(), answer);
       case Question question -> consider(from, question);
       case WakeUpResult result when leadership.leads() -> alarms.answered(from.node(), result);
@@ -196,6 +214,8 @@ public final class Shard implements Machine {
       report(host.node(), batch, List.of(), Verdict.FENCED);
     } else if (verdict.isPresent()) {
       report(host.node(), batch, UnusedNames.awaitedClaims(steps, List.of()), verdict.get());
+    } else if (purging.bars(steps)) {
+      report(host.node(), batch, List.of(), Verdict.FENCED);
     } else if (!held.holds(host, batch, steps)) {
       long lastApplied = ledger.tenancies.lastBatchOf(batch.getTenancy());
       // Checking claims reads their leases, which is wasted on a batch that will not be logged.
@@ -270,7 +290,7 @@ public final class Shard implements Machine {
     } else if (question.hasConfirmHome()) {
       batcher.afterNextEntry(() -> sayWhetherInUse(asker, question));
     } else if (question.hasOpenTenancy()
-        && !admission.admits(asker.node(), question.getOpenTenancy())) {
+        && !(groups.mayHold(asker.node(), parts.group()) && admission.admits(asker.node(), question.getOpenTenancy()))) {
       leadership.decline(asker, question);
     } else if (question.hasOpenTenancy()) {
       batcher.add(
@@ -344,6 +364,7 @@ public final class Shard implements Machine {
     ShardEntry entry = Records.parseSharing(ShardEntry.parser(), bytes);
     List<Runnable> answers = new ArrayList<>();
     boolean mayHaveEnded = false;
+    boolean mayHavePurged = false;
     ledger.keys.useFormat(entry.getFormat());
     ledger.moves.useFormat(entry.getFormat());
     for (Command command : entry.getCommandsList()) {
@@ -383,11 +404,18 @@ public final class Shard implements Machine {
         case IMPORT_PAGE -> answers.add(backups.applyImport(command));
         case MOVE -> ledger.moves.apply(command.getMove());
         case TRANSFER -> ledger.transfers.apply(parts.group(), command.getTransfer());
+        case PURGE -> {
+ ledger.purges.apply(command.getPurge());
+ mayHavePurged = true;
+}
         case SNAPSHOT -> backups.applyOrder(command.getSnapshot());
         case KIND_NOT_SET -> throw new IllegalStateException("a command of a later version");
       }
     }
     ledger.commit(index);
+    if (mayHavePurged) {
+ parts.log().keepScrubbed(ledger.purges.state().getArchivedRound());
+}
     backups.entryApplied();
     batcher.applied(entry);
     moves.entryApplied();
@@ -468,6 +496,7 @@ public final class Shard implements Machine {
     backups.leaderChanged();
     moves.leaderChanged();
     transfers.leaderChanged();
+    purging.leaderChanged();
     homes.leaderChanged();
     held.leaderChanged();
     survey.leaderChanged();
@@ -500,6 +529,7 @@ public final class Shard implements Machine {
       moves.tick();
       homes.tick();
       transfers.tick();
+      purging.tick();
       survey.tick(backups.holdsSnapshot());
     }
   }

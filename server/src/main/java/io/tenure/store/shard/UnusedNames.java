@@ -33,6 +33,7 @@ final class UnusedNames {
   private final Ledger ledger;
   private final HomeProofs homes;
   private final HomeAudit audit;
+  private final Moves moves;
   private final Outbox outbox;
   private final Table table;
 
@@ -42,8 +43,9 @@ final class UnusedNames {
       Ledger ledger,
       ProposalBatcher batcher,
       HomeProofs homes,
-      HomeAudit audit) {
-    this.audit = audit;
+      Moves moves) {
+    this.moves = moves;
+    this.audit = moves.audit;
     this.homes = homes;
     this.outbox = parts.outbox();
     this.shard = parts.group();
@@ -93,7 +95,7 @@ final class UnusedNames {
   boolean admitsLook(String object, Lease lease) {
     return lease.getSequence() > 0
         ? !audit.holdsBack(object)
-        : !mustWait(object) && homes.isProved(object);
+        : !mustWait(object) && homes.isProved(object) && !moves.border.isStranger(object);
   }
 
   void sayWhetherInUse(String object, Address asker, long question) {
@@ -131,7 +133,8 @@ final class UnusedNames {
                   && (reservations.holdsBack(object, ledger.tenancies.find(batch.getTenancy()))
                       || mustWait(object)
                       || audit.holdsBack(object)
-                      || !homes.admitsClaim(object));
+                      || !homes.admitsClaim(object)
+                      || sendsAway(object));
       if (isPutOff) {
         command.addDeferredClaims(object);
       } else {
@@ -145,6 +148,14 @@ final class UnusedNames {
     var rest = new Operations.Builder(batch.getOperations().size());
     kept.forEach(rest::add);
     return command.setBatch(batch.toBuilder().setOperations(rest.build()));
+  }
+
+  private boolean sendsAway(String object) {
+    boolean isBarred = moves.border.barsClaim(object);
+    if (isBarred) {
+      var _ = moves.sendAway(object);
+    }
+    return isBarred;
   }
 
   /** The claims whose outcomes a batch's host awaits. Those that were put off are among them. */

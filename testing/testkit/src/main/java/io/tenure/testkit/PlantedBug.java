@@ -311,6 +311,11 @@ public enum PlantedBug {
       "count(item, 1);",
       "count(item, 1); if (item.getReceiver().isEmpty()) effects.add(item);"),
 
+  /** The coordinator and the nodes take every region for a part of every jurisdiction. */
+  NO_BORDERS("wire/Jurisdictions.java", "return jurisdiction.equals(NONE)", "return true"),
+  /** A replica says that it has been scrubbed, and has done nothing. */
+  NOT_SCRUBBED(
+      "raft/Scrubber.java", "attempt.rewriteTable() && attempt.cutLog()", "attempt.isValid()"),
   /** A restarted replica asks nobody, and trusts its disk. */
   VOTES_AT_ONCE(
       "raft/election/RestartGate.java",

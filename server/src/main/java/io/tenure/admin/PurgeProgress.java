@@ -1,0 +1,127 @@
+package io.tenure.admin;
+
+import io.tenure.wire.Group;
+import io.tenure.wire.Generations;
+import io.tenure.wire.Jurisdiction;
+import io.tenure.wire.Scrubs;
+import io.tenure.wire.ScrubReport;
+import io.tenure.wire.PurgeReport;
+import io.tenure.wire.Overview.Sighting;
+import io.tenure.wire.Overview;
+import io.tenure.wire.ClusterMap;
+import java.util.stream.Stream;
+import java.util.function.Predicate;
+import java.util.TreeMap;
+import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Optional;
+import java.util.Map;
+import java.util.List;
+/** Says in words what jurisdictions and purges are waiting for, and what stores have kept. */
+final class PurgeProgress {
+  static final String AWAITS_RESTORE = "It is ready for the restore, and will hold soon after that.";
+
+  private final ClusterMap map;
+  private final Map<String, Sighting> sightings = new TreeMap<>();
+  private final Map<Integer, PurgeReport> reports = new HashMap<>();
+
+  PurgeProgress(Overview overview) {
+    map = overview.getMap();
+    for (Sighting sighting : overview.getSightingsList()) {
+      sightings.put(sighting.getNode(), sighting);
+      reports.putAll(sighting.getPurgesMap());
+    }
+  }
+
+  /** Empty if it holds. */
+  Optional<String> waitOf(Jurisdiction jurisdiction) {
+    return switch (jurisdiction.getStage()) {
+      case OPENING ->
+          Optional.of(
+              "Its shards are being founded. They need running stores in three of its regions, and a host.");
+      case GATHERING -> Optional.of(describeGathering(jurisdiction.getName()));
+      case CLEARING ->
+          waitOf(jurisdiction.getPurgeRound(), Scrubs.storesOutside(map, jurisdiction).toList())
+              .or(() -> Optional.of("Its old copies have just been cleared."));
+      default -> Optional.empty();
+    };
+  }
+
+  private String describeGathering(String name) {
+    if (Generations.awaitsRestore(map)) {
+      return AWAITS_RESTORE;
+    }
+    long sent = reports.values().stream().mapToLong(PurgeReport::getSentObjects).sum();
+    return "Its objects are being brought in, with %d moves begun so far. Shards still at work: %s."
+        .formatted(sent, someOf(shardsWithout(it -> it.getGatheredList().contains(name))));
+  }
+
+  /** Empty once nothing that this round has removed can be on these stores. */
+  Optional<String> waitOf(long round, List<String> stores) {
+    if (map.getPurgeRound() < round) {
+      return Optional.of("An earlier purge, or a transfer of shares, has to end first.");
+    } else if (map.getEndedPurgeRound() < round) {
+      return Optional.of(
+          "Shards that are still dropping what is left: %s."
+              .formatted(someOf(shardsWithout(it -> it.getRound() >= round))));
+    } else if (map.getPurgesList().stream().anyMatch(it -> it.getRound() <= round)) {
+      return Optional.of(
+          "Shards whose archive is still being rewritten: %s."
+              .formatted(someOf(shardsWithout(it -> it.getArchivedRound() >= round))));
+    }
+    List<String> silent = stores.stream().filter(it -> !sightingOf(it).getAlive()).toList();
+    List<String> living = stores.stream().filter(it -> sightingOf(it).getAlive()).toList();
+    List<String> busy = living.stream().filter(it -> scrubsOf(it).getRound() < round).toList();
+    List<String> keeping = living.stream().filter(it -> scrubsOf(it).getSetAsideCount() > 0).toList();
+    return Stream.of(
+            sentence("Stores that are still rewriting their files: %s.", busy),
+            sentence("Silent stores may have old copies: %s. Start them, or remove them and wipe their disks.", silent),
+            sentence("Stores have set folders aside, which ./tenure status names: %s.", keeping))
+        .flatMap(Optional::stream)
+        .reduce((one, other) -> one + " " + other);
+  }
+
+  List<String> warnings() {
+    List<String> warnings = new ArrayList<>();
+    for (String node : sightings.keySet()) {
+      ScrubReport scrubs = scrubsOf(node);
+      if (scrubs.getOverdueShardsCount() > 0) {
+        warnings.add(
+            ("%s may have deleted data past its --erase-within, in shards %s. A replica drops that once"
+                    + " it is up to date, no backup holds it, and its disk has room for a copy of its table.")
+                .formatted(node, someOf(scrubs.getOverdueShardsList())));
+      }
+      if (scrubs.getSetAsideCount() > 0) {
+        warnings.add(
+            ("%s has set aside %s. Such files may be the only copy of some writes, so erasure leaves"
+                    + " them alone. Delete them once the group is sound and no write is missing.")
+                .formatted(node, Words.some(scrubs.getSetAsideList())));
+      }
+    }
+    return warnings;
+  }
+
+  private static Optional<String> sentence(String form, List<String> stores) {
+    return stores.isEmpty() ? Optional.empty() : Optional.of(form.formatted(Words.some(stores)));
+  }
+
+  private List<Integer> shardsWithout(Predicate<PurgeReport> what) {
+    return map.getGroupsList().stream()
+        .filter(it -> it.getKind() == Group.Kind.SHARD && it.getFounded())
+        .map(Group::getId)
+        .filter(it -> !what.test(reports.getOrDefault(it, PurgeReport.getDefaultInstance())))
+        .toList();
+  }
+
+  private static String someOf(List<Integer> shards) {
+    return shards.isEmpty() ? "none" : Words.some(shards.stream().map(String::valueOf).toList());
+  }
+
+  private ScrubReport scrubsOf(String node) {
+    return sightingOf(node).getVitals().getScrubs();
+  }
+
+  private Sighting sightingOf(String node) {
+    return sightings.getOrDefault(node, Sighting.getDefaultInstance());
+  }
+}
