@@ -112,6 +112,7 @@ paths:
           in: header
           description: The region where its object will live; by default, the edge's own.
           schema: {type: string}
+        - {name: jurisdiction, in: query, schema: {type: string}, description: "The name then has this jurisdiction's prefix, and its object lives in the nearest of its regions."}
       responses:
         "200":
           description: The name. Any text may be put in front of it.
@@ -445,6 +446,16 @@ paths:
                         replicas: {type: integer}
                         leading: {type: integer}
                         hindrances: {type: array, items: {type: string}, description: Why a drain or a repair is stuck.}
+                  jurisdictions:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string}
+                        prefix: {type: string}
+                        regions: {type: array, items: {type: string}}
+                        stage: {enum: [opening, gathering, clearing, holds]}
+                        waitingFor: {type: [string, "null"], description: Null once it holds.}
                   groups:
                     type: array
                     items:
@@ -458,6 +469,7 @@ paths:
                         onlyVoters: {type: [array, "null"], items: {type: string}, description: "The two replicas that vote, while the third does not."}
                         leaving: {type: [string, "null"], description: The replica that is being replaced.}
                         hosts: {type: array, items: {type: string}}
+                        jurisdiction: {type: [string, "null"]}
                         shares:
                           type: [object, "null"]
                           description: Only for a shard.
@@ -481,6 +493,28 @@ paths:
         - {name: shares, in: query, required: true, schema: {type: string}, description: "A number from 0 to 1023, or a range such as 0-63."}
       responses:
         "200": {description: The shard has none of these shares now.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/jurisdictions/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    post:
+      summary: Declare a jurisdiction, for good
+      description: It is safe to repeat. 409 says why there can be no such jurisdiction.
+      parameters:
+        - {name: regions, in: query, required: true, schema: {type: string}, description: "Three or more, with commas between them."}
+        - {name: prefix, in: query, required: true, schema: {type: string}, description: "How its objects' names begin."}
+      responses:
+        "200": {description: It is declared. The status says when it holds.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/jurisdictions/{name}/extend:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    post:
+      summary: Add regions to a jurisdiction, for good
+      parameters:
+        - {name: regions, in: query, required: true, schema: {type: string}}
+      responses:
+        "200": {description: It includes these regions.}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/nodes/{id}/drain:
     parameters:

@@ -1,8 +1,8 @@
 package io.tenure.admin;
 
-import java.util.List;
 import io.tenure.wire.LogPosition;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** What any node tells of the whole cluster, and lets be done to it. Any thread may call it. */

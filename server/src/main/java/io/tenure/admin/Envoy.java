@@ -1,7 +1,5 @@
 package io.tenure.admin;
 
-import java.util.List;
-import io.tenure.wire.Jurisdiction;
 import com.google.protobuf.Message;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.GroupClient;
@@ -9,6 +7,7 @@ import io.tenure.cluster.Layout;
 import io.tenure.telemetry.ObjectLog;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
+import io.tenure.wire.Jurisdiction;
 import io.tenure.wire.Leader;
 import io.tenure.wire.LogLines;
 import io.tenure.wire.LogPosition;
@@ -31,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;

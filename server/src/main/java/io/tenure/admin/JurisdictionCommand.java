@@ -1,12 +1,13 @@
 package io.tenure.admin;
 
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Command;
-import java.util.concurrent.Callable;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 /** The command line of {@code ./tenure jurisdiction}. */
 @Command(
     name = "jurisdiction",
@@ -26,12 +27,18 @@ public final class JurisdictionCommand {
     @Parameters(paramLabel = "NAME", description = "The jurisdiction's, such as eu.")
     String name;
 
-    @Option(names = "--regions", required = true, paramLabel = "A,B,C", description = "Its regions.")
+    @Option(
+        names = "--regions",
+        required = true,
+        paramLabel = "A,B,C",
+        description = "Its regions.")
     String regions;
 
     @Mixin Contact contact;
 
-    /** The request is safe to repeat, so a coordinator that is changing its leader is waited for. */
+    /**
+     * The request is safe to repeat, so a coordinator that is changing its leader is waited for.
+     */
     void send(String suffix, String moreQuery) throws Contact.Failure, InterruptedException {
       String path =
           "jurisdictions/%s%s?regions=%s%s"
@@ -79,7 +86,8 @@ public final class JurisdictionCommand {
         if (found.isPresent() && !found.get().sentence().equals(said)) {
           said = found.get().sentence();
           System.out.println(said);
-          if (found.get().holds() || found.get().waitingFor().equals(PurgeProgress.AWAITS_RESTORE)) {
+          if (found.get().holds()
+              || found.get().waitingFor().equals(PurgeProgress.AWAITS_RESTORE)) {
             return;
           }
         }
@@ -90,7 +98,8 @@ public final class JurisdictionCommand {
   @Command(
       name = "extend",
       sortOptions = false,
-      description = "Adds regions to a jurisdiction, for good. Its objects may then be stored there.")
+      description =
+          "Adds regions to a jurisdiction, for good. Its objects may then be stored there.")
   static final class Extend implements Callable<Integer> {
     @Mixin Wish wish;
 

@@ -1,8 +1,9 @@
 package io.tenure.admin;
 
 import io.tenure.wire.Overview;
-import java.util.Locale;
 import java.util.List;
+import java.util.Locale;
+
 /**
  * One jurisdiction.
  *

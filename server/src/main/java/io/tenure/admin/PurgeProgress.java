@@ -1,25 +1,27 @@
 package io.tenure.admin;
 
-import io.tenure.wire.Group;
-import io.tenure.wire.Generations;
-import io.tenure.wire.Jurisdiction;
-import io.tenure.wire.Scrubs;
-import io.tenure.wire.ScrubReport;
-import io.tenure.wire.PurgeReport;
-import io.tenure.wire.Overview.Sighting;
-import io.tenure.wire.Overview;
 import io.tenure.wire.ClusterMap;
-import java.util.stream.Stream;
-import java.util.function.Predicate;
-import java.util.TreeMap;
-import java.util.HashMap;
+import io.tenure.wire.Generations;
+import io.tenure.wire.Group;
+import io.tenure.wire.Jurisdiction;
+import io.tenure.wire.Overview;
+import io.tenure.wire.Overview.Sighting;
+import io.tenure.wire.PurgeReport;
+import io.tenure.wire.ScrubReport;
+import io.tenure.wire.Scrubs;
 import java.util.ArrayList;
-import java.util.Optional;
-import java.util.Map;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
 /** Says in words what jurisdictions and purges are waiting for, and what stores have kept. */
 final class PurgeProgress {
-  static final String AWAITS_RESTORE = "It is ready for the restore, and will hold soon after that.";
+  static final String AWAITS_RESTORE =
+      "It is ready for the restore, and will hold soon after that.";
 
   private final ClusterMap map;
   private final Map<String, Sighting> sightings = new TreeMap<>();
@@ -66,16 +68,19 @@ final class PurgeProgress {
               .formatted(someOf(shardsWithout(it -> it.getRound() >= round))));
     } else if (map.getPurgesList().stream().anyMatch(it -> it.getRound() <= round)) {
       return Optional.of(
-          "Shards whose archive is still being rewritten: %s."
+          "Shards that are still dropping its history: %s."
               .formatted(someOf(shardsWithout(it -> it.getArchivedRound() >= round))));
     }
     List<String> silent = stores.stream().filter(it -> !sightingOf(it).getAlive()).toList();
     List<String> living = stores.stream().filter(it -> sightingOf(it).getAlive()).toList();
     List<String> busy = living.stream().filter(it -> scrubsOf(it).getRound() < round).toList();
-    List<String> keeping = living.stream().filter(it -> scrubsOf(it).getSetAsideCount() > 0).toList();
+    List<String> keeping =
+        living.stream().filter(it -> scrubsOf(it).getSetAsideCount() > 0).toList();
     return Stream.of(
             sentence("Stores that are still rewriting their files: %s.", busy),
-            sentence("Silent stores may have old copies: %s. Start them, or remove them and wipe their disks.", silent),
+            sentence(
+                "Silent stores may have old copies: %s. Start them, or remove them and wipe their disks.",
+                silent),
             sentence("Stores have set folders aside, which ./tenure status names: %s.", keeping))
         .flatMap(Optional::stream)
         .reduce((one, other) -> one + " " + other);

@@ -1,7 +1,7 @@
 package io.tenure.admin;
 
-import io.tenure.cluster.Pool;
 import io.tenure.cluster.Layout;
+import io.tenure.cluster.Pool;
 import io.tenure.wire.Group;
 import io.tenure.wire.Overview;
 import io.tenure.wire.ShardLoad;

@@ -97,5 +97,5 @@ public record Status(
       String leaving,
       List<String> hosts,
       ShareStatus shares,
- String jurisdiction) {}
+      String jurisdiction) {}
 }

@@ -134,7 +134,8 @@ record StatusText(Status status, boolean all) {
       String move = group.leaving() == null ? "" : " (moving off " + group.leaving() + ")";
       String leader = Objects.requireNonNullElse(group.leader(), "none");
       ShareStatus shares = group.shares();
-      String home = group.home() + (group.jurisdiction() == null ? "" : " (" + group.jurisdiction() + ")");
+      String home =
+          group.home() + (group.jurisdiction() == null ? "" : " (" + group.jurisdiction() + ")");
       String names = shares == null ? "-" : shares.percent() + "%";
       String megabytes =
           shares == null || shares.bytes() == null ? "-" : "" + Math.round(shares.bytes() / 1e6);

@@ -64,7 +64,8 @@ final class Survey {
         List.of(),
         List.of(),
         Traffic.of(List.of()),
-        DeadLetterTotals.of(List.of(), Map.of()), List.of());
+        DeadLetterTotals.of(List.of(), Map.of()),
+        List.of());
   }
 
   Status status() {
@@ -88,7 +89,9 @@ final class Survey {
           .forEach(problems::addWarning);
     }
     purges.warnings().forEach(problems::addWarning);
-    jurisdictions.stream().filter(it -> !it.holds()).forEach(it -> problems.addWarning(it.sentence()));
+    jurisdictions.stream()
+        .filter(it -> !it.holds())
+        .forEach(it -> problems.addWarning(it.sentence()));
     holds().forEach(hold -> problems.addWarning("The %s.".formatted(Suspects.explain(hold))));
     return new Status(
         map.getVersion(),
@@ -99,7 +102,8 @@ final class Survey {
         nodes,
         groups,
         Traffic.of(sightings.values().stream().map(it -> it.getVitals().getTraffic()).toList()),
-        deadLetters, jurisdictions);
+        deadLetters,
+        jurisdictions);
   }
 
   /** Each is named once, though every host reports it. */
@@ -187,7 +191,8 @@ final class Survey {
         onlyVoters.get(group.getId()),
         nullIfEmpty(group.getLeaving()),
         group.getHostsList(),
-        shares.get(group.getId()), nullIfEmpty(group.getJurisdiction()));
+        shares.get(group.getId()),
+        nullIfEmpty(group.getJurisdiction()));
   }
 
   private Vitals vitalsOf(String node) {

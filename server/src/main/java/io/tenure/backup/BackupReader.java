@@ -81,7 +81,9 @@ final class BackupReader {
   private ExportPage read(File file) throws BackupException, IOException {
     String name = Manifest.fileOf(manifest.id(), file.source().group(), file.chunk().number());
     byte[] bytes =
-        storage.read(name).orElseThrow(() -> BackupException.damaged(name, "is missing"));
+        StorageOptions.partFor(file.source().jurisdiction(), storage)
+            .read(name)
+            .orElseThrow(() -> BackupException.damaged(name, "is missing"));
     ExportPage page = Chunks.decode(name, bytes, file.chunk());
     boolean fitsItsSource =
         file.source().isShard()

@@ -10,6 +10,7 @@ import io.tenure.wire.ExportPage;
 import io.tenure.wire.Formats;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
+import io.tenure.wire.Jurisdiction;
 import io.tenure.wire.ObjectPiece;
 import io.tenure.wire.Question;
 import java.io.IOException;
@@ -18,9 +19,9 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -52,7 +53,7 @@ final class BackupWriter {
   private final Instant takenAt = Instant.now().truncatedTo(SECONDS);
   private final String id =
       "%s-%08x".formatted(ID_TIME.format(takenAt), ThreadLocalRandom.current().nextInt());
-  private final Queue<String> written = new ConcurrentLinkedQueue<>();
+  private final Map<String, BackupStorage> written = new ConcurrentHashMap<>();
 
   BackupWriter(
       ClusterClient cluster, BackupStorage storage, Throttle throttle, Consumer<String> progress) {
@@ -68,6 +69,16 @@ final class BackupWriter {
       throw new BackupException("this cluster has not begun to serve, so there is nothing to copy");
     }
     List<Group> shards = openShardsIn(layout);
+    for (Group shard : shards) {
+      var _ = StorageOptions.partFor(shard.getJurisdiction(), storage);
+    }
+    for (Jurisdiction each : layout.map().getJurisdictionsList()) {
+      if (each.getStage() != Jurisdiction.Stage.HOLDS) {
+        progress.accept(
+            "Jurisdiction %s does not hold yet, so some of its data may go to the backup's own place."
+                .formatted(each.getName()));
+      }
+    }
     List<Group> partitions = layout.groups(Group.Kind.PARTITION);
     List<Group> groups = Stream.concat(partitions.stream(), shards.stream()).toList();
     List<Manifest.Source> sources;
@@ -149,9 +160,23 @@ final class BackupWriter {
     if (isShard) {
       progress.accept("Copied shard %d: %d objects.".formatted(group.getId(), objects));
     }
+    String prefix =
+        layout
+            .jurisdictions()
+            .named(group.getJurisdiction())
+            .map(Jurisdiction::getPrefix)
+            .orElse("");
     long logIndex = snapshot.logIndexOf(group.getId());
     return new Manifest.Source(
-        group.getId(), isShard, group.getHome(), logIndex, group.getRoundedTerm(), objects, chunks);
+        group.getId(),
+        isShard,
+        group.getHome(),
+        logIndex,
+        group.getRoundedTerm(),
+        objects,
+        chunks,
+        group.getJurisdiction(),
+        prefix);
   }
 
   static long objectsIn(ExportPage page) {
@@ -184,21 +209,22 @@ final class BackupWriter {
     ExportPage.Builder joined = ExportPage.newBuilder();
     pages.forEach(joined::mergeFrom);
     byte[] file = Chunks.compress(joined.clearNext().build().toByteArray());
+    BackupStorage place = StorageOptions.partFor(group.getJurisdiction(), storage);
     return uploads.transfer(
         file,
         file.length,
         it -> {
           // A write that is interrupted may still have made the file.
-          written.add(name);
-          storage.write(name, it);
+          written.put(name, place);
+          place.write(name, it);
           return Chunks.describe(number, it);
         });
   }
 
   private void deleteWritten(Exception cause) {
     try {
-      for (String name : written) {
-        storage.delete(name);
+      for (Map.Entry<String, BackupStorage> file : written.entrySet()) {
+        file.getValue().delete(file.getKey());
       }
     } catch (IOException e) {
       cause.addSuppressed(e);

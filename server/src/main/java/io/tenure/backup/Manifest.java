@@ -77,6 +77,8 @@ public record Manifest(
    * @param roundedTerm the group's in the map, which a {@code vouch} changes. 0 if the backup does
    *     not name it
    * @param objects how many objects a shard has, deleted ones included, or a partition names
+   * @param jurisdiction that of a shard whose files lie in a place of their own, or empty
+   * @param prefix that jurisdiction's
    */
   public record Source(
       int group,
@@ -85,8 +87,23 @@ public record Manifest(
       long logIndex,
       long roundedTerm,
       long objects,
-      List<Chunk> chunks) {
+      List<Chunk> chunks,
+      String jurisdiction,
+      String prefix) {
+    public Source(
+        int group,
+        boolean isShard,
+        String region,
+        long logIndex,
+        long roundedTerm,
+        long objects,
+        List<Chunk> chunks) {
+      this(group, isShard, region, logIndex, roundedTerm, objects, chunks, "", "");
+    }
+
     public Source {
+      Objects.requireNonNull(jurisdiction);
+      Objects.requireNonNull(prefix);
       Objects.requireNonNull(region);
       chunks = List.copyOf(chunks);
     }
@@ -245,6 +262,8 @@ public record Manifest(
         for (JsonNode source : members.path("sources")) {
           if (source instanceof ObjectNode its) {
             its.putIfAbsent("roundedTerm", its.numberNode(0));
+            its.putIfAbsent("jurisdiction", its.stringNode(""));
+            its.putIfAbsent("prefix", its.stringNode(""));
           }
         }
         return JsonMapper.shared()

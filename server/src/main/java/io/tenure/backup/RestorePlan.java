@@ -1,31 +1,40 @@
 package io.tenure.backup;
 
+import static java.util.Comparator.comparing;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toMap;
 
 import io.tenure.backup.Manifest.Source;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.Group;
+import io.tenure.wire.Jurisdiction;
+import io.tenure.wire.Jurisdictions;
+import io.tenure.wire.ObjectNames;
 import io.tenure.wire.Restore;
 import io.tenure.wire.Restore.Destination;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
 /**
  * Which shard of the new cluster each object goes to. An object keeps its region, or that region's
- * replacement, and within it goes where a new name would go, which is where edges look first.
+ * replacement, and within it goes where a new name would go, which is where edges look first. An
+ * object of a jurisdiction goes straight into that, even if the backup is older.
  */
 final class RestorePlan {
-  private final Map<Integer, List<Integer>> shardsByOldShard;
+  /** Those of jurisdictions are first, and the one for all other names is last. */
+  private final Map<Integer, List<Destination>> destinationsByOldShard;
 
   /** Goes by the plan in the cluster's map, which stays the same however often a restore is run. */
   RestorePlan(Manifest manifest, Restore begun) {
-    Map<String, List<Integer>> byRegion =
+    Map<String, List<Destination>> byRegion =
         begun.getDestinationsList().stream()
-            .collect(toMap(Destination::getOldRegion, Destination::getShardsList));
-    this.shardsByOldShard =
+            .sorted(comparing(it -> it.getJurisdiction().isEmpty()))
+            .collect(groupingBy(Destination::getOldRegion));
+    this.destinationsByOldShard =
         manifest.shards().stream()
             .collect(toMap(Source::group, source -> byRegion.get(source.region())));
   }
@@ -39,7 +48,8 @@ final class RestorePlan {
       throw new BackupException(
           "--region names a region that is not among the backup's " + oldRegions);
     }
-    List<Group> shards = layout.groups(Group.Kind.SHARD);
+    requireJurisdictionsOf(manifest, layout);
+    List<Group> shards = shardsOf(Jurisdictions.NONE, layout);
     Restore.Builder restore = Restore.newBuilder().setBackup(manifest.id());
     for (String oldRegion : oldRegions) {
       String region = renaming.getOrDefault(oldRegion, oldRegion);
@@ -58,8 +68,45 @@ final class RestorePlan {
           .setOldRegion(oldRegion)
           .setRegion(region)
           .addAllShards(there);
+      for (Jurisdiction each : layout.jurisdictions().all()) {
+        List<Group> within = shardsOf(each.getName(), layout);
+        List<Group> near = within.stream().filter(it -> it.getHome().equals(region)).toList();
+        restore
+            .addDestinationsBuilder()
+            .setOldRegion(oldRegion)
+            .setRegion(region)
+            .setJurisdiction(each.getName())
+            .setPrefix(each.getPrefix())
+            .addAllShards((near.isEmpty() ? within : near).stream().map(Group::getId).toList());
+      }
     }
     return restore.build();
+  }
+
+  private static List<Group> shardsOf(String jurisdiction, Layout layout) {
+    return layout.groups(Group.Kind.SHARD).stream()
+        .filter(it -> it.getJurisdiction().equals(jurisdiction))
+        .toList();
+  }
+
+  /** The new cluster's regions may have other names, so only the operator can declare them. */
+  private static void requireJurisdictionsOf(Manifest manifest, Layout layout)
+      throws BackupException {
+    for (Source source : manifest.shards()) {
+      String name = source.jurisdiction();
+      Optional<String> prefix = layout.jurisdictions().named(name).map(Jurisdiction::getPrefix);
+      if (!name.isEmpty() && !prefix.equals(Optional.of(source.prefix()))) {
+        throw new BackupException(
+            "the backup has jurisdiction %s, with the prefix '%s'. First declare it in this cluster, with ./tenure jurisdiction add"
+                .formatted(name, source.prefix()));
+      }
+    }
+    for (Jurisdiction each : layout.jurisdictions().all()) {
+      if (!layout.jurisdictions().isInForce(each.getName())) {
+        throw new BackupException(
+            "jurisdiction %s has no shards yet. See ./tenure status".formatted(each.getName()));
+      }
+    }
   }
 
   /** A repeat must not seem to do something other than what was begun. */
@@ -81,6 +128,12 @@ final class RestorePlan {
   }
 
   int shardOf(String object, int oldShard) {
-    return Layout.shardAmong(shardsByOldShard.get(oldShard), object);
+    List<Destination> choices = destinationsByOldShard.get(oldShard);
+    Destination chosen =
+        choices.stream()
+            .filter(it -> ObjectNames.hasPrefix(object, it.getPrefix()))
+            .findFirst()
+            .orElse(choices.getLast());
+    return Layout.shardAmong(chosen.getShardsList(), object);
   }
 }

@@ -182,7 +182,10 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
             .filter(node -> node.getState() == NodeInfo.State.SERVING)
             .count();
     return layout.isLaidOut()
-        && layout.groups(Group.Kind.SHARD).size() >= stores
+        && layout.groups(Group.Kind.SHARD).stream()
+                .filter(it -> it.getJurisdiction().isEmpty())
+                .count()
+            >= stores
         && layout.map().getGroupsList().stream().allMatch(Group::getFounded);
   }
 
@@ -195,8 +198,11 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
       throws BackupException, IOException, InterruptedException {
     for (Restore.Destination to : begun.getDestinationsList()) {
       progress.accept(
-          "Region %s goes to region %s, shards %s."
-              .formatted(to.getOldRegion(), to.getRegion(), to.getShardsList()));
+          to.getJurisdiction().isEmpty()
+              ? "Region %s goes to region %s, shards %s."
+                  .formatted(to.getOldRegion(), to.getRegion(), to.getShardsList())
+              : "Its objects of jurisdiction %s go to shards %s."
+                  .formatted(to.getJurisdiction(), to.getShardsList()));
     }
     Manifest manifest = backup.manifest;
     Layout layout = cluster.currentLayout();

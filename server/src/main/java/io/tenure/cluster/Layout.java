@@ -1,12 +1,10 @@
 package io.tenure.cluster;
 
-import static java.util.stream.Collectors.toList;
-import static java.util.stream.Collectors.groupingBy;
-import io.tenure.wire.Jurisdictions;
-import io.tenure.wire.Jurisdiction;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.ClusterMapOrBuilder;
@@ -15,6 +13,8 @@ import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.GroupOrBuilder;
 import io.tenure.wire.Hashes;
+import io.tenure.wire.Jurisdiction;
+import io.tenure.wire.Jurisdictions;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
 import io.tenure.wire.ShareTables;

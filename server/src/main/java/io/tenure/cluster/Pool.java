@@ -2,6 +2,7 @@ package io.tenure.cluster;
 
 import io.tenure.wire.GroupOrBuilder;
 import java.util.Comparator;
+
 /**
  * The shards of one home and one jurisdiction, or of one home and none. They share out that
  * region's names, and shares move only between them.

@@ -1,6 +1,5 @@
 package io.tenure.coordinator;
 
-import io.tenure.coordinator.purges.PurgeWishes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.cluster.Cadence;
@@ -10,6 +9,7 @@ import io.tenure.cluster.ReportCheck;
 import io.tenure.coordinator.membership.Census;
 import io.tenure.coordinator.membership.Inquiry;
 import io.tenure.coordinator.membership.OperatorRequests;
+import io.tenure.coordinator.purges.PurgeWishes;
 import io.tenure.group.Leadership;
 import io.tenure.group.Machine;
 import io.tenure.group.Records;

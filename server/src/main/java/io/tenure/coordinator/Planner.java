@@ -1,6 +1,5 @@
 package io.tenure.coordinator;
 
-import io.tenure.coordinator.purges.Purges;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.membership.Arrivals;
@@ -23,6 +22,7 @@ import io.tenure.coordinator.placement.Relief;
 import io.tenure.coordinator.placement.ShardTraffic;
 import io.tenure.coordinator.placement.Staffing;
 import io.tenure.coordinator.placement.StalledMoves;
+import io.tenure.coordinator.purges.Purges;
 import io.tenure.coordinator.shares.SharePlanner;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Formats;

@@ -48,7 +48,8 @@ public final class DevCommand implements Callable<Integer> {
   @Option(
       names = "--regions",
       paramLabel = "A,B,C",
-      description = "Three or more regions. The first three have the coordinators (default: a,b,c).")
+      description =
+          "Three or more regions. The first three have the coordinators (default: a,b,c).")
   String regions = String.join(",", Layout.USUAL_REGIONS);
 
   // Any of these three gives the roles their own processes, so that object code cannot harm Raft. A
@@ -84,7 +85,8 @@ public final class DevCommand implements Callable<Integer> {
   @Option(
       names = "--rtt",
       paramLabel = "MS,MS,MS",
-      description = "Round trips between regions a-b, a-c and b-c, like 30,80,150. With a fourth: a-b, a-c, a-d, b-c, b-d, c-d (default: none).")
+      description =
+          "Round trips between regions a-b, a-c and b-c, like 30,80,150. With a fourth: a-b, a-c, a-d, b-c, b-d, c-d (default: none).")
   String rtt;
 
   @Mixin DevApp app = new DevApp();
@@ -171,7 +173,13 @@ public final class DevCommand implements Callable<Integer> {
     }
     DevFolder folder = data == null ? app.defaultFolder(root) : new DevFolder(data);
     return new NodeCommands(
-        root, folder, nodes, RoundTrips.parse(rtt, layout.regions()), app.hostFlags(root, folder), jvmOptions, flags);
+        root,
+        folder,
+        nodes,
+        RoundTrips.parse(rtt, layout.regions()),
+        app.hostFlags(root, folder),
+        jvmOptions,
+        flags);
   }
 
   /** Ends only by failing to start, or with the whole process on a signal. */
@@ -184,7 +192,9 @@ public final class DevCommand implements Callable<Integer> {
     List<String> names = commands.roundTrips().regions();
     out.printf(
         "Starting %d nodes in regions %s and %s...%n",
-        commands.nodes().size(), String.join(", ", names.subList(0, names.size() - 1)), names.getLast());
+        commands.nodes().size(),
+        String.join(", ", names.subList(0, names.size() - 1)),
+        names.getLast());
     var deploys = new DevDeploys(app.distinctJars(), app.forgotten, commands, out);
     processes.start(commands);
     processes.awaitReady(new DevFounding(commands), commands.root());

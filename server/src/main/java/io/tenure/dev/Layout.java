@@ -1,8 +1,8 @@
 package io.tenure.dev;
 
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * How the roles are spread over the processes of each region.
@@ -13,7 +13,13 @@ import java.util.List;
  * @param regions the first three have the coordinators
  */
 record Layout(
-    boolean separate, int edges, int hosts, int stores, boolean coordinatorsApart, int sites, List<String> regions) {
+    boolean separate,
+    int edges,
+    int hosts,
+    int stores,
+    boolean coordinatorsApart,
+    int sites,
+    List<String> regions) {
   static final List<String> USUAL_REGIONS = List.of("a", "b", "c");
   static final Layout COMBINED = new Layout(false, 1, 1, 1, false, 0, USUAL_REGIONS);
 
@@ -35,7 +41,9 @@ record Layout(
             count("--edges", edges),
             count("--hosts", hosts),
             count("--stores", stores),
-false, 0, USUAL_REGIONS);
+            false,
+            0,
+            USUAL_REGIONS);
     return layout.checked();
   }
 
@@ -57,12 +65,14 @@ false, 0, USUAL_REGIONS);
   Layout withRegions(List<String> names) throws CannotStart {
     if (names.size() < COORDINATORS
         || Set.copyOf(names).size() < names.size()
-        || !names.stream().allMatch(it -> it.matches("[a-z][a-z0-9]{0,31}") && !DevSites.isSite(it))) {
+        || !names.stream()
+            .allMatch(it -> it.matches("[a-z][a-z0-9]{0,31}") && !DevSites.isSite(it))) {
       throw new CannotStart(
           "--regions takes three or more different names of small letters and digits, like"
               + " a,b,c,d. Names like s1 are those of sites");
     }
-    return new Layout(separate, edges, hosts, stores, coordinatorsApart, sites, List.copyOf(names)).checked();
+    return new Layout(separate, edges, hosts, stores, coordinatorsApart, sites, List.copyOf(names))
+        .checked();
   }
 
   Layout withCoordinatorsApart() {
@@ -98,7 +108,9 @@ false, 0, USUAL_REGIONS);
         String id = region + "-" + post.name();
         boolean hasCoordinator = regions.indexOf(region) < COORDINATORS;
         List<String> roles =
-            post.roles().stream().filter(it -> hasCoordinator || !it.equals("coordinator")).toList();
+            post.roles().stream()
+                .filter(it -> hasCoordinator || !it.equals("coordinator"))
+                .toList();
         if (!roles.isEmpty()) {
           nodes.add(new DevNode(id, region, roles, port, port + nodeCount()));
         }
@@ -143,7 +155,9 @@ false, 0, USUAL_REGIONS);
    */
   String storeOptions() {
     String apart = coordinatorsApart ? " --coordinators-apart" : "";
-    String where = regions.equals(USUAL_REGIONS) ? "" : "--regions " + String.join(",", regions) + " and ";
-    return where + (separate ? "--stores " + stores + apart : "none of --edges, --hosts and --stores");
+    String where =
+        regions.equals(USUAL_REGIONS) ? "" : "--regions " + String.join(",", regions) + " and ";
+    return where
+        + (separate ? "--stores " + stores + apart : "none of --edges, --hosts and --stores");
   }
 }

@@ -1,9 +1,9 @@
 package io.tenure.dev;
 
-import java.util.Collections;
-import java.util.ArrayList;
 import static java.util.stream.Collectors.joining;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

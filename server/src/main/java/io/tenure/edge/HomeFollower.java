@@ -65,7 +65,8 @@ public final class HomeFollower {
     Layout layout = context.layout();
     if (attempts < MOST_ATTEMPTS
         && !layout.map().getAreCallersDisplaced()
-        && layout.hasOpenShardFor(invitation.getObject(), layout.regionServing(context.self().getRegion()))
+        && layout.hasOpenShardFor(
+            invitation.getObject(), layout.regionServing(context.self().getRegion()))
         && layout.isShard(invitation.getShard())
         && Lengths.fits(invitation.getObject())) {
       attempts++;

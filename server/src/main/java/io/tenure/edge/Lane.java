@@ -1,6 +1,5 @@
 package io.tenure.edge;
 
-import io.tenure.wire.Jurisdictions;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.cluster.Context;
@@ -31,6 +30,7 @@ import io.tenure.wire.Carried;
 import io.tenure.wire.Echo;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Invitation;
+import io.tenure.wire.Jurisdictions;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Reply;

@@ -1,11 +1,11 @@
 package io.tenure.edge;
 
-import io.tenure.cluster.Pool;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.GroupClient;
 import io.tenure.cluster.Homes;
 import io.tenure.cluster.Layout;
+import io.tenure.cluster.Pool;
 import io.tenure.wire.MoveRequest;
 import io.tenure.wire.MoveStatus;
 import io.tenure.wire.Question;

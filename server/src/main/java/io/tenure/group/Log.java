@@ -34,9 +34,9 @@ public interface Log {
   }
 
   /**
-   * The table holds users' data, so the replica is to be <em>scrubbed</em> now and then: its files are
-   * rewritten without what has been deleted or replaced. It is scrubbed soon if this number is higher
-   * than at its last scrub.
+   * The table holds users' data, so the replica is to be <em>scrubbed</em> now and then: its files
+   * are rewritten without what has been deleted or replaced. It is scrubbed soon if this number is
+   * higher than at its last scrub.
    */
   default void keepScrubbed(long round) {}
 

@@ -1,6 +1,5 @@
 package io.tenure.host;
 
-import io.tenure.wire.Jurisdictions;
 import io.micrometer.core.instrument.Counter;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Homes;
@@ -9,6 +8,7 @@ import io.tenure.host.object.Request;
 import io.tenure.host.object.WebAccess;
 import io.tenure.host.shard.ShardClient;
 import io.tenure.host.trial.Trials;
+import io.tenure.wire.Jurisdictions;
 import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.LinkedHashMap;

@@ -262,8 +262,8 @@ final class Database implements AutoCloseable {
   }
 
   /**
-   * Merges each family's files, which drops their dead rows. Returns
-   * false if another merge is in the way.
+   * Merges each family's files, which drops their dead rows. Returns false if another merge is in
+   * the way.
    */
   boolean tryToRewriteAll() {
     List<Family> families;
@@ -273,7 +273,7 @@ final class Database implements AutoCloseable {
     }
     try {
       return runs().tryToMergeAll()
-              && families.stream().allMatch(it -> StoredRuns.tryToMergeAllOf(db, it.handle));
+          && families.stream().allMatch(it -> StoredRuns.tryToMergeAllOf(db, it.handle));
     } finally {
       frozenViews.decrementAndGet();
     }

@@ -1,8 +1,5 @@
 package io.tenure.kv;
 
-import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksDB;
-import org.rocksdb.MutableDBOptions;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -12,10 +9,14 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import org.rocksdb.MutableDBOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 /**
- * Has a database begin a new MANIFEST, and looks at one before RocksDB does. RocksDB reads a record's type before its
- * checksum, and spins for ever on some types that only a write-ahead log should have.
+ * Has a database begin a new MANIFEST, and looks at one before RocksDB does. RocksDB reads a
+ * record's type before its checksum, and spins for ever on some types that only a write-ahead log
+ * should have.
  *
  * <p>The file is made of blocks, and no record crosses from one to the next. A record's header is a
  * checksum of four bytes, a length of two and a type of one. Every other kind of damage, and a torn
@@ -50,7 +51,8 @@ final class Manifests {
   /** RocksDB lets these two be changed, but the builder of its Java interface lacks them. */
   private static MutableDBOptions limits(long bytes, int growthPercent) {
     try {
-      var constructor = MutableDBOptions.class.getDeclaredConstructor(String[].class, String[].class);
+      var constructor =
+          MutableDBOptions.class.getDeclaredConstructor(String[].class, String[].class);
       constructor.setAccessible(true);
       return constructor.newInstance(
           new String[] {"max_manifest_file_size", "max_manifest_space_amp_pct"},

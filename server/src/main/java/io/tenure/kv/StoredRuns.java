@@ -1,8 +1,8 @@
 package io.tenure.kv;
 
-import org.rocksdb.ColumnFamilyHandle;
 import java.util.ArrayList;
 import java.util.List;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactionOptions;
 import org.rocksdb.LevelMetaData;
 import org.rocksdb.RocksDB;
@@ -86,7 +86,11 @@ final class StoredRuns {
   }
 
   private static boolean tryToMerge(
-      RocksDB db, ColumnFamilyHandle family, List<String> files, int level, CompactionOptions options) {
+      RocksDB db,
+      ColumnFamilyHandle family,
+      List<String> files,
+      int level,
+      CompactionOptions options) {
     try {
       db.compactFiles(options, family, files, level, 0, null);
       return true;

@@ -1,10 +1,11 @@
 package io.tenure.kv;
 
-import java.nio.file.Path;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Set;
+
 /**
  * Rewrites a table's files without the rows that were dead when it began, however few those are.
  * One thread uses it, and waits for the disk.

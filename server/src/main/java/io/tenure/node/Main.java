@@ -1,10 +1,10 @@
 package io.tenure.node;
 
-import io.tenure.admin.JurisdictionCommand;
 import io.tenure.admin.ClusterIdCommand;
 import io.tenure.admin.DeadLettersCommand;
 import io.tenure.admin.DrainCommand;
 import io.tenure.admin.InitCommand;
+import io.tenure.admin.JurisdictionCommand;
 import io.tenure.admin.LogsCommand;
 import io.tenure.admin.MoveSharesCommand;
 import io.tenure.admin.RemoveCommand;

@@ -1,9 +1,9 @@
 package io.tenure.node;
 
-import io.tenure.wire.ClusterMap;
 import io.tenure.cluster.Layout;
 import io.tenure.legacy.OldDamage;
 import io.tenure.store.shard.GroupLocator;
+import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
 import io.tenure.wire.TransferOrder;
 import java.util.List;
@@ -82,7 +82,9 @@ public record MappedGroups(Supplier<Layout> layout) implements GroupLocator {
   @Override
   public int rightfulShard(int near, String object) {
     Layout now = layout.get();
-    return now.canServe() ? now.shardOf(now.shardForNew(object, now.homeRegionOf(near)), object) : 0;
+    return now.canServe()
+        ? now.shardOf(now.shardForNew(object, now.homeRegionOf(near)), object)
+        : 0;
   }
 
   @Override

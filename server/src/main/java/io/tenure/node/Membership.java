@@ -320,9 +320,11 @@ final class Membership implements Member.Owner {
   @Override
   public Vitals vitals() {
     Vitals.Builder own = vitals.read().toBuilder();
-    replicas.map(ReplicaRoles::scrubs).filter(it -> it.getSerializedSize() > 0).ifPresent(own::setScrubs);
-    return own
-        .addAllTroubledReplicas(replicas.map(ReplicaRoles::troubles).orElse(List.of()))
+    replicas
+        .map(ReplicaRoles::scrubs)
+        .filter(it -> it.getSerializedSize() > 0)
+        .ifPresent(own::setScrubs);
+    return own.addAllTroubledReplicas(replicas.map(ReplicaRoles::troubles).orElse(List.of()))
         .addAllSecondCopies(replicas.map(it -> it.shares.secondCopies()).orElse(List.of()))
         .putAllDeadLetters(replicas.map(ReplicaRoles::deadLetters).orElse(Map.of()))
         .build();

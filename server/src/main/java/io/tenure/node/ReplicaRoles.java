@@ -1,6 +1,5 @@
 package io.tenure.node;
 
-import io.tenure.wire.ScrubReport;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tenure.admin.VouchRefusal;
@@ -28,6 +27,7 @@ import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.ReplicaTrouble;
 import io.tenure.wire.Report;
+import io.tenure.wire.ScrubReport;
 import io.tenure.wire.Timeouts;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -70,7 +70,8 @@ final class ReplicaRoles {
             folder,
             options.store.checkpointBytes,
             options.store.cacheBytes,
-            options.store.shrinkAfter, options.store.eraseWithin);
+            options.store.shrinkAfter,
+            options.store.eraseWithin);
     MapConfirmationClient confirmations =
         wiring.startWithAnyMap(
             Address.mapConfirmation(options.id),

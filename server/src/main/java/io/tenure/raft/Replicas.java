@@ -1,6 +1,5 @@
 package io.tenure.raft;
 
-import io.tenure.wire.ScrubReport;
 import com.google.protobuf.Message;
 import io.tenure.group.Machine;
 import io.tenure.kv.Rocks;
@@ -12,6 +11,7 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.Receiver;
+import io.tenure.wire.ScrubReport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,7 +49,11 @@ public final class Replicas implements Receiver, AutoCloseable {
    * @param eraseWithin how long deleted data may stay in a replica's files
    */
   public record Settings(
-      Path folder, long checkpointBytes, long cacheBytes, Duration shrinkAfter, Duration eraseWithin) {}
+      Path folder,
+      long checkpointBytes,
+      long cacheBytes,
+      Duration shrinkAfter,
+      Duration eraseWithin) {}
 
   private final NodeResources shared;
   private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();

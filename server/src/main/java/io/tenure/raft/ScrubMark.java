@@ -1,13 +1,14 @@
 package io.tenure.raft;
 
 import io.tenure.kv.Folders;
-import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+
 /**
  * Says that a replica's files have nothing that was dead at some moment. Losing it costs a scrub.
  *

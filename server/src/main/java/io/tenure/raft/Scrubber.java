@@ -1,22 +1,23 @@
 package io.tenure.raft;
 
-import java.util.concurrent.locks.LockSupport;
-import io.tenure.raft.log.LogSurvey;
-import io.tenure.kv.TableScrub;
-import io.tenure.kv.RocksTable;
 import io.tenure.kv.Folders;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.ThreadLocalRandom;
+import io.tenure.kv.RocksTable;
+import io.tenure.kv.TableScrub;
+import io.tenure.raft.log.LogSurvey;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
- * Rids one replica's files of all that was deleted or replaced before some entry, whether or not the
- * replica is busy. It does so twice within the store's deadline, and soon after a purge.
+ * Rids one replica's files of all that was deleted or replaced before some entry, whether or not
+ * the replica is busy. It does so twice within the store's deadline, and soon after a purge.
  *
  * <p>The table's files are rewritten, and ordinary checkpoints are made until the log and the
  * checkpoint begin after that entry. A scrub counts only once the old files are seen to be gone.
@@ -104,7 +105,8 @@ final class Scrubber {
   /** Files that have come from a peer or an earlier release are due soon, but not all at once. */
   private synchronized void load() throws IOException {
     Optional<ScrubMark> saved = ScrubMark.in(folder);
-    long soonMillis = ThreadLocalRandom.current().nextLong(deadline.toMillis() / 32, deadline.toMillis() / 16);
+    long soonMillis =
+        ThreadLocalRandom.current().nextLong(deadline.toMillis() / 32, deadline.toMillis() / 16);
     long millis = System.currentTimeMillis() - deadline.toMillis() / 2 + soonMillis;
     mark = saved.orElse(new ScrubMark(0, millis));
     if (saved.isEmpty() && !engine.latch.isBlown()) {
@@ -140,7 +142,9 @@ final class Scrubber {
     private final long nodeFiles = engine.context.shared().log().retireFiles();
 
     boolean isValid() {
-      return !engine.latch.isBlown() && installs == installsAtStart && table.equals(engine.applier.table());
+      return !engine.latch.isBlown()
+          && installs == installsAtStart
+          && table.equals(engine.applier.table());
     }
 
     boolean rewriteTable() throws IOException {
@@ -170,10 +174,10 @@ final class Scrubber {
     }
 
     private void dropDownloadsIfLeading() {
- if (engine.raft.leads()) {
- engine.transfers.followsTheLog();
-}
-}
+      if (engine.raft.leads()) {
+        engine.transfers.followsTheLog();
+      }
+    }
 
     private boolean askForCheckpoint() {
       var _ = engine.checkpointer.tryToBringForward();

@@ -1,11 +1,12 @@
 package io.tenure.raft;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.Executor;
-import java.nio.file.Path;
-import java.io.IOException;
-import java.util.List;
+
 /** The folders that may hold the only copy of some writes, and that no scrub touches. */
 final class SetAsideFolders {
   private static final int MOST_NAMED = 8;

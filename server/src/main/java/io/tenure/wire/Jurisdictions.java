@@ -1,8 +1,9 @@
 package io.tenure.wire;
 
-import java.util.stream.Stream;
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
 /** What one version of the map says of jurisdictions. No prefix begins another. */
 public record Jurisdictions(List<Jurisdiction> all) {
   /** Stands for a jurisdiction's name where there is none. */

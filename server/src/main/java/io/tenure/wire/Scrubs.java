@@ -1,6 +1,7 @@
 package io.tenure.wire;
 
 import java.util.stream.Stream;
+
 /** What stores' {@link ScrubReport}s mean for a purge. */
 public final class Scrubs {
   private Scrubs() {}

@@ -2,9 +2,11 @@ package io.tenure.coordinator;
 
 import io.tenure.cluster.Layout;
 import io.tenure.coordinator.membership.Census;
+import io.tenure.coordinator.membership.JurisdictionRules;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Distance;
 import io.tenure.wire.Group;
+import io.tenure.wire.Jurisdiction;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Report;
 import io.tenure.wire.Role;
@@ -99,6 +101,10 @@ public final class Fleet {
         .filter(node -> node.getId().equals(id))
         .forEach(node -> node.setState(state));
     layout = new Layout(map.build());
+  }
+
+  void declare(Jurisdiction jurisdiction) {
+    layout = new Layout(new JurisdictionRules(layout).granting(jurisdiction));
   }
 
   Report lastReportOf(String id) {

@@ -12,6 +12,7 @@ import io.tenure.wire.Role;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** What must hold of every step from one map to the next. */
 record Invariants(
@@ -27,6 +28,9 @@ record Invariants(
     for (Group group : after.map().getGroupsList()) {
       Group old = before.group(group.getId());
       assertThat(group.getMembersList().stream().map(after::regionOf).distinct()).hasSize(3);
+      assertThat(Stream.concat(Duties.votersOf(group).stream(), group.getHostsList().stream()))
+          .as("the nodes of group %d, in its jurisdiction", group.getId())
+          .allMatch(node -> isWithin(group.getJurisdiction(), node));
       checkHosts(old, group);
       checkReplicas(old, group);
       if (old.getMembersCount() > 0 && !old.getMembersList().equals(group.getMembersList())) {
@@ -51,6 +55,12 @@ record Invariants(
     assertThat((long) started).isLessThanOrEqualTo(limit);
     assertThat(levelling == 0 || copying <= limit).as("few moves at a time").isTrue();
     return started;
+  }
+
+  private boolean isWithin(String jurisdiction, String node) {
+    return after.map().getJurisdictionsList().stream()
+        .filter(it -> it.getName().equals(jurisdiction))
+        .allMatch(it -> it.getRegionsList().contains(after.regionOf(node)));
   }
 
   private void checkMove(Group old, Group group, String left) {

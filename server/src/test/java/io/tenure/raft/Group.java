@@ -51,6 +51,7 @@ final class Group implements AutoCloseable {
 
   /** For the nodes that start from now on. */
   Duration shrinkAfter = Duration.ofHours(1);
+
   Duration eraseWithin = Duration.ofHours(24);
 
   /** A map is confirmed once this is done. */

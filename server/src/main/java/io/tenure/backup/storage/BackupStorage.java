@@ -29,6 +29,11 @@ public interface BackupStorage extends AutoCloseable {
 
   void delete(String name) throws IOException;
 
+  /** Where the files of a jurisdiction's shards lie. Empty if the operator has not said. */
+  default Optional<BackupStorage> partFor(String jurisdiction) {
+    return jurisdiction.isEmpty() ? Optional.of(this) : Optional.empty();
+  }
+
   @Override
   default void close() {}
 }

@@ -1,16 +1,18 @@
 package io.tenure.coordinator.membership;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tenure.cluster.Layout;
-import io.tenure.wire.Role;
-import io.tenure.wire.NodeInfo;
-import io.tenure.wire.Jurisdiction;
 import io.tenure.wire.ClusterMap;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import java.util.TreeSet;
+import io.tenure.wire.Jurisdiction;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Role;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
 /** Which jurisdictions an operator may declare, and which drains they forbid. */
 public record JurisdictionRules(Layout layout) {
   private static final int LEAST_REGIONS = 3;
@@ -39,7 +41,8 @@ public record JurisdictionRules(Layout layout) {
     Optional<String> unknown =
         wish.getRegionsList().stream().filter(it -> !layout.regions().contains(it)).findFirst();
     if (!NAME.matcher(wish.getName()).matches()) {
-      return Optional.of("a jurisdiction's name is up to 32 small letters, digits and '-', and begins with a letter");
+      return Optional.of(
+          "a jurisdiction's name is up to 32 small letters, digits and '-', and begins with a letter");
     } else if (unknown.isPresent()) {
       return Optional.of("each region must be one of " + layout.regions());
     } else if (wish.getPrefix().isEmpty()) {
@@ -60,7 +63,8 @@ public record JurisdictionRules(Layout layout) {
     if (prefix.getBytes(UTF_8).length > LONGEST_PREFIX_BYTES
         || prefix.chars().anyMatch(Character::isISOControl)) {
       return Optional.of(
-          "a prefix has at most %d bytes, and no control character".formatted(LONGEST_PREFIX_BYTES));
+          "a prefix has at most %d bytes, and no control character"
+              .formatted(LONGEST_PREFIX_BYTES));
     } else if (prefix.startsWith("~")) {
       return Optional.of("a prefix may not begin with '~', as generated names do");
     }
@@ -132,7 +136,10 @@ public record JurisdictionRules(Layout layout) {
             .filter(it -> it.getName().equals(wish.getName()))
             .findFirst()
             .orElseGet(
-                () -> map.addJurisdictionsBuilder().setName(wish.getName()).setPrefix(wish.getPrefix()));
+                () ->
+                    map.addJurisdictionsBuilder()
+                        .setName(wish.getName())
+                        .setPrefix(wish.getPrefix()));
     Set<String> regions = new TreeSet<>(granted.getRegionsList());
     regions.addAll(wish.getRegionsList());
     granted.clearRegions().addAllRegions(regions);

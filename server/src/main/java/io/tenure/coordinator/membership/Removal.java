@@ -73,7 +73,12 @@ record Removal(Layout layout, Census census, NodeInfo node) {
       return needed(
           group,
           "nothing can take its place. Start a %s in region %s, or in a fourth%s"
-              .formatted(role.name().toLowerCase(Locale.ROOT), node.getRegion(), group.getJurisdiction().isEmpty() ? "" : " of jurisdiction " + group.getJurisdiction()));
+              .formatted(
+                  role.name().toLowerCase(Locale.ROOT),
+                  node.getRegion(),
+                  group.getJurisdiction().isEmpty()
+                      ? ""
+                      : " of jurisdiction " + group.getJurisdiction()));
     }
     return Optional.empty();
   }

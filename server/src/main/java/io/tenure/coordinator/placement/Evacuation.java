@@ -148,7 +148,8 @@ public final class Evacuation {
   }
 
   private static String noSuccessorFor(Group.Builder group, String member, Role role) {
- String within = group.getJurisdiction().isEmpty() ? "" : " of jurisdiction " + group.getJurisdiction();
+    String within =
+        group.getJurisdiction().isEmpty() ? "" : " of jurisdiction " + group.getJurisdiction();
     return "%s cannot be replaced: there is no other %s in its region, or in a fourth%s"
         .formatted(member, role.name().toLowerCase(Locale.ROOT), within);
   }

@@ -1,12 +1,12 @@
 package io.tenure.coordinator.placement;
 
-import java.util.HashMap;
 import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.membership.Workforce;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
 import io.tenure.wire.Role;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -34,7 +34,8 @@ public final class Moves {
     this.limit = Math.max(IN_A_SMALL_CLUSTER, workforce.count(Role.STORE) / STORES_PER_MOVE);
     for (Group.Builder group : map.getGroupsBuilderList()) {
       seats.computeIfAbsent(
-          new Sort(group), it -> new Seats(it.kind, it.jurisdiction, map.getGroupsOrBuilderList(), workforce));
+          new Sort(group),
+          it -> new Seats(it.kind, it.jurisdiction, map.getGroupsOrBuilderList(), workforce));
       // One that waits for a silent member copies nothing, and must not hold up the others.
       if (isMoving(group) && group.getMembersList().stream().allMatch(workforce::isAlive)) {
         underWay.add(group);

@@ -1,11 +1,11 @@
 package io.tenure.coordinator.placement;
 
 import io.tenure.cluster.Pool;
-import io.tenure.wire.Jurisdictions;
 import io.tenure.coordinator.Policy;
 import io.tenure.coordinator.membership.Workforce;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
+import io.tenure.wire.Jurisdictions;
 import io.tenure.wire.Role;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,13 +34,19 @@ public final class Placer {
       return;
     }
     if (isFirst) {
-      add(Group.Kind.PARTITION, Jurisdictions.NONE, partitionHomes(new Centre(workforce.layout, regions).regions()));
+      add(
+          Group.Kind.PARTITION,
+          Jurisdictions.NONE,
+          partitionHomes(new Centre(workforce.layout, regions).regions()));
     }
     boolean areAllHere = isFirst && workforce.count(Role.STORE) == policy.initialStores();
     for (String jurisdiction : workforce.layout.jurisdictions().namesWithNone()) {
       List<String> within = List.copyOf(workforce.within(jurisdiction).fit(Role.STORE).keySet());
       if (within.size() >= Seats.MEMBERS) {
-        add(Group.Kind.SHARD, jurisdiction, shardHomes(jurisdiction, within, areAllHere || areArrivalsOver));
+        add(
+            Group.Kind.SHARD,
+            jurisdiction,
+            shardHomes(jurisdiction, within, areAllHere || areArrivalsOver));
       }
     }
   }
@@ -59,7 +65,8 @@ public final class Placer {
     List<String> homes = new ArrayList<>();
     for (String region : regions) {
       int stores = forAllStores ? workforce.fit(Role.STORE, region).size() : 1;
-      long there = shards.stream().map(Pool::of).filter(new Pool(jurisdiction, region)::equals).count();
+      long there =
+          shards.stream().map(Pool::of).filter(new Pool(jurisdiction, region)::equals).count();
       for (long i = there; i < (long) stores * policy.shardsPerStore(); i++) {
         homes.add(region);
       }
@@ -81,7 +88,14 @@ public final class Placer {
       if (round == rounds.size()) {
         rounds.add(new ArrayList<>());
       }
-      rounds.get(round).add(map.addGroupsBuilder().setId(id).setKind(kind).setHome(home).setJurisdiction(jurisdiction));
+      rounds
+          .get(round)
+          .add(
+              map.addGroupsBuilder()
+                  .setId(id)
+                  .setKind(kind)
+                  .setHome(home)
+                  .setJurisdiction(jurisdiction));
     }
     List<Group.Builder> groups = rounds.stream().flatMap(List::stream).toList();
     for (int seat = 0; seat < Seats.MEMBERS; seat++) {

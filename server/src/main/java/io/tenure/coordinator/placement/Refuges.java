@@ -1,10 +1,10 @@
 package io.tenure.coordinator.placement;
 
-import io.tenure.cluster.Pool;
 import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.tenure.cluster.Layout;
+import io.tenure.cluster.Pool;
 import io.tenure.coordinator.membership.Workforce;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
@@ -67,7 +67,7 @@ public final class Refuges {
         .collect(groupingBy(Pool::of))
         .forEach(
             (pool, shards) -> {
- String home = pool.home();
+              String home = pool.home();
               if (shards.size() == 1 || isOnlyForStorage(home)) {
                 shards.forEach(Group.Builder::clearRefuge);
               } else if (cores.containsKey(home) || !hasStores(home)) {

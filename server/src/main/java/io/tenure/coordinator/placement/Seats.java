@@ -61,10 +61,16 @@ public final class Seats {
   private final Map<Vacancy, Optional<String>> bestMembers = new HashMap<>();
   private final Map<String, String> bestLeaders = new HashMap<>();
 
-  Seats(Group.Kind kind, String jurisdiction, List<? extends GroupOrBuilder> groups, Workforce workforce) {
+  Seats(
+      Group.Kind kind,
+      String jurisdiction,
+      List<? extends GroupOrBuilder> groups,
+      Workforce workforce) {
     this.role = kind == Group.Kind.MAP ? Role.COORDINATOR : Role.STORE;
     this.workforce = workforce.within(jurisdiction);
-    groups.stream().filter(group -> group.getKind() == kind && group.getJurisdiction().equals(jurisdiction)).forEach(group -> count(group, 1));
+    groups.stream()
+        .filter(group -> group.getKind() == kind && group.getJurisdiction().equals(jurisdiction))
+        .forEach(group -> count(group, 1));
   }
 
   /** Gives the group these members, in this order. */

@@ -1,10 +1,10 @@
 package io.tenure.coordinator.placement;
 
-import io.tenure.cluster.Pool;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingInt;
 
 import io.tenure.cluster.Layout;
+import io.tenure.cluster.Pool;
 import io.tenure.coordinator.membership.Workforce;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
@@ -87,7 +87,10 @@ public final class Staffing {
     shards.forEach(this::list);
   }
 
-  /** Those of its members that have hosts, and the first in line within its jurisdiction that has any. */
+  /**
+   * Those of its members that have hosts, and the first in line within its jurisdiction that has
+   * any.
+   */
   private List<String> regionsOf(Group.Builder shard) {
     List<String> ofMembers = shard.getMembersList().stream().map(layout::regionOf).toList();
     List<String> staffed =

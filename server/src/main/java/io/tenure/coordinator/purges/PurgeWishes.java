@@ -1,12 +1,13 @@
 package io.tenure.coordinator.purges;
 
-import io.tenure.coordinator.membership.JurisdictionRules;
 import io.tenure.cluster.Layout;
-import io.tenure.wire.WishAnswer;
-import io.tenure.wire.Wish;
-import io.tenure.wire.Jurisdiction;
+import io.tenure.coordinator.membership.JurisdictionRules;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Jurisdiction;
+import io.tenure.wire.Wish;
+import io.tenure.wire.WishAnswer;
 import java.util.Optional;
+
 /**
  * Operators' requests for jurisdictions. The asker repeats one until the map shows it, so it is
  * kept only in memory, and only until the next plan.

@@ -1,24 +1,25 @@
 package io.tenure.coordinator.purges;
 
-import io.tenure.coordinator.membership.Census;
 import io.tenure.cluster.Layout;
-import io.tenure.wire.Scrubs;
-import io.tenure.wire.Report;
-import io.tenure.wire.GroupOrBuilder;
-import io.tenure.wire.Group;
-import io.tenure.wire.Generations;
-import io.tenure.wire.Jurisdiction.Stage;
-import io.tenure.wire.Jurisdiction;
-import io.tenure.wire.PurgeReport;
-import io.tenure.wire.Purge;
-import io.tenure.wire.ClusterMapOrBuilder;
+import io.tenure.coordinator.membership.Census;
 import io.tenure.wire.ClusterMap;
-import java.util.stream.Stream;
-import java.util.function.Predicate;
-import java.util.HashMap;
+import io.tenure.wire.ClusterMapOrBuilder;
+import io.tenure.wire.Generations;
+import io.tenure.wire.Group;
+import io.tenure.wire.GroupOrBuilder;
+import io.tenure.wire.Jurisdiction;
+import io.tenure.wire.Jurisdiction.Stage;
+import io.tenure.wire.Purge;
+import io.tenure.wire.PurgeReport;
+import io.tenure.wire.Report;
+import io.tenure.wire.Scrubs;
 import java.util.ArrayList;
-import java.util.Map;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
 /**
  * Takes each jurisdiction through its stages, and begins and ends the rounds of purges.
  *
@@ -60,7 +61,9 @@ public final class Purges {
         .flatMap(report -> report.getLedList().stream())
         .forEach(
             led ->
-                reports.computeIfAbsent(led.getGroup(), _ -> new ArrayList<>()).add(led.getPurges()));
+                reports
+                    .computeIfAbsent(led.getGroup(), _ -> new ArrayList<>())
+                    .add(led.getPurges()));
     map.getJurisdictionsBuilderList().forEach(this::advance);
     long round = map.getPurgeRound();
     if (map.getEndedPurgeRound() < round) {
@@ -111,7 +114,8 @@ public final class Purges {
     return !shards.isEmpty()
         && shards.stream()
             .allMatch(
-                it -> it.getFounded() && (it.getHostsCount() > 0 || Generations.awaitsRestore(map)));
+                it ->
+                    it.getFounded() && (it.getHostsCount() > 0 || Generations.awaitsRestore(map)));
   }
 
   private boolean isAnyTransferring() {

@@ -1,14 +1,14 @@
 package io.tenure.coordinator.shares;
 
-import io.tenure.coordinator.purges.Purges;
-import io.tenure.cluster.Pool;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
 import io.tenure.cluster.Layout;
+import io.tenure.cluster.Pool;
 import io.tenure.coordinator.membership.Census;
+import io.tenure.coordinator.purges.Purges;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;

@@ -25,7 +25,10 @@ final class ClusterRoutes {
   private ClusterRoutes() {}
 
   static boolean has(String path) {
-    return path.equals(STATUS) || NODE.matcher(path).matches() || TransferRoute.has(path) || JurisdictionRoute.has(path);
+    return path.equals(STATUS)
+        || NODE.matcher(path).matches()
+        || TransferRoute.has(path)
+        || JurisdictionRoute.has(path);
   }
 
   static CompletableFuture<EncodedResponse> serve(

@@ -105,7 +105,7 @@ final class NodeFiles {
   }
 
   private synchronized long nextNumber() {
- return ++lastNumber;
+    return ++lastNumber;
   }
 
   /**

@@ -1,7 +1,8 @@
 package io.tenure.store.shard;
 
-import io.tenure.wire.ObjectNames;
 import io.tenure.wire.Lease;
+import io.tenure.wire.ObjectNames;
+
 /**
  * Says which objects a shard may take, by their names. An object gets into a shard in two ways: by
  * a first claim, or by a move. The leader asks here before it logs either.
@@ -53,6 +54,6 @@ final class Border {
     return isStranger(object)
         || groups.map().getPurgesList().stream()
             .filter(purge -> purge.getRound() > groups.map().getEndedPurgeRound())
-.anyMatch(purge -> purge.getObjectsList().contains(object));
+            .anyMatch(purge -> purge.getObjectsList().contains(object));
   }
 }

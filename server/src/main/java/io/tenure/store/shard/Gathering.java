@@ -1,13 +1,14 @@
 package io.tenure.store.shard;
 
-import io.tenure.group.Records;
 import io.tenure.group.Machine;
-import io.tenure.wire.ShareTables;
-import io.tenure.wire.ObjectNames;
+import io.tenure.group.Records;
 import io.tenure.wire.Lease;
+import io.tenure.wire.ObjectNames;
+import io.tenure.wire.ShareTables;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+
 /**
  * A leader's work of sending one jurisdiction's objects in. It goes through the shard's leases,
  * again and again, until a whole pass finds none left. None of this is in the log, so a new leader

@@ -1,7 +1,7 @@
 package io.tenure.store.shard;
 
-import io.tenure.wire.ClusterMap;
 import io.tenure.legacy.OldDamage;
+import io.tenure.wire.ClusterMap;
 import io.tenure.wire.TransferOrder;
 import java.util.List;
 import java.util.Optional;

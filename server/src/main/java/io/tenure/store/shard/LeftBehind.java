@@ -1,23 +1,24 @@
 package io.tenure.store.shard;
 
 import io.tenure.group.Leadership;
-import io.tenure.wire.PurgeCommand;
-import io.tenure.wire.Command;
 import io.tenure.wire.Address;
-import io.tenure.wire.LeftResultsAnswer;
-import io.tenure.wire.LeftResults;
 import io.tenure.wire.Answer;
-import io.tenure.wire.Question;
+import io.tenure.wire.Command;
+import io.tenure.wire.LeftResults;
+import io.tenure.wire.LeftResultsAnswer;
 import io.tenure.wire.ObjectPiece;
-import java.util.function.BooleanSupplier;
-import java.util.TreeMap;
+import io.tenure.wire.PurgeCommand;
+import io.tenure.wire.Question;
 import java.util.ArrayList;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+
 /**
- * Hands the results of UUIDv7 keys to the shards in a jurisdiction that their objects have left for.
- * An ordinary move leaves them behind until they expire, since finding them means reading all of the
- * shard's results. Only a leader uses this, as a sender or as a receiver.
+ * Hands the results of UUIDv7 keys to the shards in a jurisdiction that their objects have left
+ * for. An ordinary move leaves them behind until they expire, since finding them means reading all
+ * of the shard's results. Only a leader uses this, as a sender or as a receiver.
  */
 final class LeftBehind {
   private final Leadership leadership;
@@ -26,14 +27,20 @@ final class LeftBehind {
   private final BooleanSupplier isHeldForBackup;
 
   LeftBehind(
-      Leadership leadership, ProposalBatcher batcher, Moves moves, BooleanSupplier isHeldForBackup) {
+      Leadership leadership,
+      ProposalBatcher batcher,
+      Moves moves,
+      BooleanSupplier isHeldForBackup) {
     this.leadership = leadership;
     this.batcher = batcher;
     this.moves = moves;
     this.isHeldForBackup = isHeldForBackup;
   }
 
-  /** Runs the task once each row is in the log of a shard of its jurisdiction, or needs to be in none. */
+  /**
+   * Runs the task once each row is in the log of a shard of its jurisdiction, or needs to be in
+   * none.
+   */
   void handOn(List<ObjectPiece.Row> rows, Runnable then) {
     // The shard that has taken a share has its results too, and hands them on itself.
     List<Integer> targets =

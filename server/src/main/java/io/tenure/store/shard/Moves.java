@@ -137,7 +137,8 @@ final class Moves {
     } else if (question.getMove().hasMoves() && audit.holdsBack(question.getObject())) {
       leadership.decline(asker, question);
       return;
-    } else if (question.getMove().hasMoves() && mayBegin(question.getObject(), question.getMove())) {
+    } else if (question.getMove().hasMoves()
+        && mayBegin(question.getObject(), question.getMove())) {
       proposeIfAtHome(command.setRequest(question.getMove()));
     }
     // The question may be large, and the log slow.
@@ -168,8 +169,8 @@ final class Moves {
   }
 
   /**
-   * Begins to move a stranger to where it belongs, unless it is leaving or has to wait. Its name must
-   * be proved to live here. Returns whether it did.
+   * Begins to move a stranger to where it belongs, unless it is leaving or has to wait. Its name
+   * must be proved to live here. Returns whether it did.
    */
   boolean sendAway(String object) {
     Lease lease = ledger.lease(object);

@@ -1,7 +1,5 @@
 package io.tenure.store.shard;
 
-import io.tenure.wire.ObjectNames;
-import io.tenure.wire.PurgeState;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.group.Records;
@@ -11,7 +9,9 @@ import io.tenure.wire.ExportPage;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Lease;
+import io.tenure.wire.ObjectNames;
 import io.tenure.wire.ObjectPiece;
+import io.tenure.wire.PurgeState;
 import io.tenure.wire.ReadSnapshot;
 import java.util.Optional;
 
@@ -25,7 +25,8 @@ final class ObjectExporter implements Exporter {
       page.setKeyClock(ByteString.copyFrom(clock));
     }
     var shares = new BackedUpShares(snapshot, wanted);
-    return Exporter.fill(page, snapshot, wanted, (key, value) -> add(key, value, shares, snapshot, page))
+    return Exporter.fill(
+            page, snapshot, wanted, (key, value) -> add(key, value, shares, snapshot, page))
         // A lookup in a snapshot that was closed meanwhile has found nothing.
         .filter(_ -> clock == null || snapshot.get(Rows.keyClock()) != null);
   }

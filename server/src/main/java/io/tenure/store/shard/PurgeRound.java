@@ -1,20 +1,21 @@
 package io.tenure.store.shard;
 
-import io.tenure.group.Machine;
-import io.tenure.wire.RowChange;
-import io.tenure.wire.ObjectPiece;
-import io.tenure.wire.ShareTables;
-import io.tenure.wire.ObjectNames;
-import io.tenure.wire.Lease;
-import io.tenure.wire.PurgeState;
-import io.tenure.wire.PurgeCommand;
-import io.tenure.wire.ClusterMap;
 import com.google.protobuf.ByteString;
+import io.tenure.group.Machine;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Lease;
+import io.tenure.wire.ObjectNames;
+import io.tenure.wire.ObjectPiece;
+import io.tenure.wire.PurgeCommand;
+import io.tenure.wire.PurgeState;
+import io.tenure.wire.RowChange;
+import io.tenure.wire.ShareTables;
 import java.time.Duration;
-import java.util.function.Predicate;
 import java.util.HashSet;
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
 /**
  * A leader at work on one round of purges. The objects' own rows are gone already, but the results
  * of their keys lie among all others, by time. So it reads all of those, and logs the end of the
@@ -23,7 +24,8 @@ import java.util.List;
 final class PurgeRound implements AutoCloseable {
   /**
    * A host asks an object's present and earlier homes at once. By this time it has heard from the
-   * earlier one, if the present one answered before it had the result. Otherwise the key is refused.
+   * earlier one, if the present one answered before it had the result. Otherwise the key is
+   * refused.
    */
   private static final long BEFORE_WITHDRAWING_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -55,7 +57,8 @@ final class PurgeRound implements AutoCloseable {
   private long resumeNanos;
 
   /** The prefixes are those of the jurisdictions whose objects have left this shard. */
-  PurgeRound(Machine.Parts parts, Purging purging, Moves moves, ClusterMap map, List<String> prefixes) {
+  PurgeRound(
+      Machine.Parts parts, Purging purging, Moves moves, ClusterMap map, List<String> prefixes) {
     this.parts = parts;
     this.purging = purging;
     this.moves = moves;
@@ -129,7 +132,12 @@ final class PurgeRound implements AutoCloseable {
             .filter(row -> row.key() instanceof RowKey.KeyResultRow it && it.isOfTimedKey())
             .map(ShareScan.Row::contents)
             .filter(row -> !PurgeRules.isWithdrawn(row.getValue()))
-            .map(row -> ObjectPiece.Row.newBuilder().setKey(row.getKey()).setValue(row.getValue()).build())
+            .map(
+                row ->
+                    ObjectPiece.Row.newBuilder()
+                        .setKey(row.getKey())
+                        .setValue(row.getValue())
+                        .build())
             .toList();
     hasHandedOn |= !left.isEmpty();
     isHandingOn = true;

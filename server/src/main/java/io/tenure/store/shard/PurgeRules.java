@@ -1,15 +1,16 @@
 package io.tenure.store.shard;
 
+import com.google.protobuf.ByteString;
 import io.tenure.group.Records;
 import io.tenure.kv.Table;
-import io.tenure.wire.ObjectPiece;
-import io.tenure.wire.Status;
-import io.tenure.wire.Keys;
 import io.tenure.wire.KeyRecord;
-import io.tenure.wire.PurgeCommandOrBuilder;
+import io.tenure.wire.Keys;
+import io.tenure.wire.ObjectPiece;
 import io.tenure.wire.PurgeCommand;
+import io.tenure.wire.PurgeCommandOrBuilder;
 import io.tenure.wire.PurgeState;
-import com.google.protobuf.ByteString;
+import io.tenure.wire.Status;
+
 /** What the log's commands for purges do. No rule reads a clock or the map. */
 final class PurgeRules {
   private final Table table;
@@ -44,7 +45,10 @@ final class PurgeRules {
     }
     if (command.getNumber() > 0) {
       lastApplied =
-          PurgeCommand.newBuilder().setTerm(command.getTerm()).setNumber(command.getNumber()).build();
+          PurgeCommand.newBuilder()
+              .setTerm(command.getTerm())
+              .setNumber(command.getNumber())
+              .build();
     }
   }
 
@@ -54,8 +58,8 @@ final class PurgeRules {
   }
 
   /**
-   * The key is refused as expired from now on. For an opaque key its mark sees to that. A UUIDv7 has
-   * none, and keeps its row unless its call has had no effect.
+   * The key is refused as expired from now on. For an opaque key its mark sees to that. A UUIDv7
+   * has none, and keeps its row unless its call has had no effect.
    */
   private void withdraw(byte[] row) {
     byte[] stored = table.get(row);

@@ -1,19 +1,20 @@
 package io.tenure.store.shard;
 
-import java.util.function.LongSupplier;
 import io.tenure.group.Leadership;
 import io.tenure.group.Machine;
-import io.tenure.wire.Operations.Step;
-import io.tenure.wire.Command;
-import io.tenure.wire.Jurisdiction.Stage;
-import io.tenure.wire.Jurisdiction;
-import io.tenure.wire.PurgeReport;
-import io.tenure.wire.PurgeCommand;
 import io.tenure.wire.ClusterMap;
-import java.util.function.BooleanSupplier;
-import java.util.TreeMap;
-import java.util.Map;
+import io.tenure.wire.Command;
+import io.tenure.wire.Jurisdiction;
+import io.tenure.wire.Jurisdiction.Stage;
+import io.tenure.wire.Operations.Step;
+import io.tenure.wire.PurgeCommand;
+import io.tenure.wire.PurgeReport;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
 /** A shard leader's part in the jurisdictions and the purges that the map orders. */
 final class Purging {
   final LeftBehind leftBehind;
@@ -51,8 +52,8 @@ final class Purging {
   }
 
   /**
-   * Whether an heir has begun a stranger here, by a look that some earlier map allowed, and too late
-   * for it to be found and moved. Such a batch must stay out of the log.
+   * Whether an heir has begun a stranger here, by a look that some earlier map allowed, and too
+   * late for it to be found and moved. Such a batch must stay out of the log.
    */
   boolean bars(List<Step> steps) {
     if (moves.border.exists()) {
@@ -90,7 +91,8 @@ final class Purging {
     long logged = moves.ledger.purges.state().getArchivedRound();
     long archived = logged < ended ? Math.min(ended, archivedRound.getAsLong()) : logged;
     if (archived > logged) {
-      batcher.add(Command.newBuilder().setPurge(PurgeCommand.newBuilder().setArchivedRound(archived)));
+      batcher.add(
+          Command.newBuilder().setPurge(PurgeCommand.newBuilder().setArchivedRound(archived)));
     }
     PurgeReport.Builder next = PurgeReport.newBuilder().setRound(ended).setArchivedRound(logged);
     for (Jurisdiction each : map.getJurisdictionsList()) {

@@ -1,6 +1,5 @@
 package io.tenure.store.shard;
 
-import io.tenure.wire.PurgeReport;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
@@ -28,6 +27,7 @@ import io.tenure.wire.OpenTenancy;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Operations;
 import io.tenure.wire.Operations.Step;
+import io.tenure.wire.PurgeReport;
 import io.tenure.wire.Question;
 import io.tenure.wire.Roster;
 import io.tenure.wire.ShardEntry;
@@ -180,7 +180,8 @@ public final class Shard implements Machine {
       case Question question when question.hasMove() && unused.mustWait(question.getObject()) ->
           leadership.decline(from, question);
       case Question question when Moves.includes(question) -> moves.consider(from, question);
-      case Question question when question.hasLeftResults() -> purging.leftBehind.consider(from, question);
+      case Question question when question.hasLeftResults() ->
+          purging.leftBehind.consider(from, question);
       case Answer answer -> moves.peers.answered(from.node(), answer);
       case Question question -> consider(from, question);
       case WakeUpResult result when leadership.leads() -> alarms.answered(from.node(), result);
@@ -290,7 +291,8 @@ public final class Shard implements Machine {
     } else if (question.hasConfirmHome()) {
       batcher.afterNextEntry(() -> sayWhetherInUse(asker, question));
     } else if (question.hasOpenTenancy()
-        && !(groups.mayHold(asker.node(), parts.group()) && admission.admits(asker.node(), question.getOpenTenancy()))) {
+        && !(groups.mayHold(asker.node(), parts.group())
+            && admission.admits(asker.node(), question.getOpenTenancy()))) {
       leadership.decline(asker, question);
     } else if (question.hasOpenTenancy()) {
       batcher.add(
@@ -405,17 +407,17 @@ public final class Shard implements Machine {
         case MOVE -> ledger.moves.apply(command.getMove());
         case TRANSFER -> ledger.transfers.apply(parts.group(), command.getTransfer());
         case PURGE -> {
- ledger.purges.apply(command.getPurge());
- mayHavePurged = true;
-}
+          ledger.purges.apply(command.getPurge());
+          mayHavePurged = true;
+        }
         case SNAPSHOT -> backups.applyOrder(command.getSnapshot());
         case KIND_NOT_SET -> throw new IllegalStateException("a command of a later version");
       }
     }
     ledger.commit(index);
     if (mayHavePurged) {
- parts.log().keepScrubbed(ledger.purges.state().getArchivedRound());
-}
+      parts.log().keepScrubbed(ledger.purges.state().getArchivedRound());
+    }
     backups.entryApplied();
     batcher.applied(entry);
     moves.entryApplied();

@@ -47,6 +47,11 @@ public final class Newcomer implements AutoCloseable {
     return Program.start(Folders.emptied(folder).resolve("output.log"), command);
   }
 
+  /** It has the node's data and its log. */
+  public Path folder() {
+    return folder;
+  }
+
   public Client client() {
     URI url = URI.create(modelUrl.getScheme() + "://" + address(1));
     Credentials.at(modelUrl).ifPresent(known -> known.useAt(url));
