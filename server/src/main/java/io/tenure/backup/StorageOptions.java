@@ -78,11 +78,13 @@ final class StorageOptions {
   }
 
   static BackupStorage partFor(String jurisdiction, BackupStorage storage) throws BackupException {
-    String why =
-        "the objects of jurisdiction %1$s need a place of their own. Give --place-of %1$s=PLACE";
     return storage
         .partFor(jurisdiction)
-        .orElseThrow(() -> new BackupException(why.formatted(jurisdiction)));
+        .orElseThrow(
+            () ->
+                new BackupException(
+                    "the objects of jurisdiction %1$s need a place of their own. Give --place-of %1$s=PLACE"
+                        .formatted(jurisdiction)));
   }
 
   private static BackupStorage open(String place, URI endpoint, String region)

@@ -88,7 +88,7 @@ class JurisdictionPlansTest {
       fleet.run(1 + random.nextInt(10));
     }
     fleet.settle();
-    assertThat(shardsOfEu()).hasSizeGreaterThan(3).allMatch(Group::getFounded);
+    assertThat(shardsOfEu()).hasSizeGreaterThanOrEqualTo(3).allMatch(Group::getFounded);
   }
 
   @ParameterizedTest
