@@ -53,8 +53,10 @@ final class ObjectMover {
     if (!layout.canServe()) {
       answer(Result.refusal(Code.UNAVAILABLE, "the cluster has no shards or no hosts yet"));
     } else if (!layout.jurisdictions().allows(jurisdiction, home)) {
-      String why = "'home' must be a region of jurisdiction %s, to which the object belongs";
-      answer(Result.refusal(Code.BAD_REQUEST, why.formatted(jurisdiction)));
+      String why =
+          "'home' must be a region of jurisdiction %s, to which the object belongs"
+              .formatted(jurisdiction);
+      answer(Result.refusal(Code.BAD_REQUEST, why));
     } else if (!layout.hasOpenShardFor(object, home)) {
       answer(Result.refusal(Code.BAD_REQUEST, "'home' must be a region that has a shard"));
     } else {

@@ -57,8 +57,9 @@ final class ObjectExporter implements Exporter {
   /** The shard that has the object has this result too, and the mark must not replace it there. */
   private static boolean isHandedOn(RowKey.KeyResultRow row, byte[] value, Snapshot snapshot) {
     return PurgeRules.isWithdrawn(UnsafeByteOperations.unsafeWrap(value))
-        && snapshot.get(Rows.purgeState()) instanceof byte[] state
-        && Records.parse(PurgeState.parser(), state).getClosedPrefixesList().stream()
+        && Records.parse(PurgeState.parser(), snapshot.get(Rows.purgeState()))
+            .getClosedPrefixesList()
+            .stream()
             .anyMatch(prefix -> ObjectNames.hasPrefix(row.object(), prefix));
   }
 
