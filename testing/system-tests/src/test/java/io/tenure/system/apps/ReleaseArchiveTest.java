@@ -86,6 +86,8 @@ class ReleaseArchiveTest {
 
     terminals.run("tenure/tenure --version", List.of("tenure " + version));
     assertThat(DeadLinks.under(release)).isEmpty();
+    assertThat(release.resolve("journal")).doesNotExist();
+    runEveryCommandOfTheHelp();
     for (String type :
         List.of("api/DurableObject", "client/TenureClient", "junit/TenureExtension")) {
       String artifact = "tenure-" + type.substring(0, type.indexOf('/'));
@@ -104,6 +106,15 @@ class ReleaseArchiveTest {
           .as("classes that could displace an application's; relocate them in junit/pom.xml")
           .isEmpty();
     }
+  }
+
+  private void runEveryCommandOfTheHelp() {
+    run(
+        """
+        commands=$(tenure/tenure help | awk '/^  [a-z]/ { print $1 }')
+        grep -qx node <<<"$commands"
+        for command in $commands; do tenure/tenure "$command" --help; done
+        """);
   }
 
   private void makeProjectWithLibraries() throws IOException {
