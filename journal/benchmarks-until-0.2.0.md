@@ -533,7 +533,7 @@ and Restate journals every call. Waits in a closed loop are mostly queueing. Do 
 ## A huge room, and overload
 
 The room's three runs are of commit `44ac51b`, on an EPYC.
-No run had a wrong answer. [docs/bench.md](../docs/bench.md#floods) defines the figures.
+No run had a wrong answer. [docs/bench.md](../bench/README.md#floods) defines the figures.
 
 ### 50,000 clients in one room
 
@@ -633,7 +633,7 @@ the shortest wait from 250 to 400 ms, and its runs came after the old ones. No a
 
 ## Many machines
 
-All of this is `ec2bb6d`, in five regions 30 to 150 ms apart, made with [`bench/fleet`](../bench/fleet). The raw summaries are in [docs/results](../docs/results). **Each figure is one run**, since a run of this size
+All of this is `ec2bb6d`, in five regions 30 to 150 ms apart, made with [`bench/fleet`](../bench/fleet). The raw summaries are in [journal/results](results). **Each figure is one run**, since a run of this size
 is dear. The machines are virtual, differ in speed by up to twofold, and pay for their network with their own cores. CPU is read from `/proc`, outside the processes. Beside all but three of the runs, a witness or two recorded
 histories and checked them against the promises. Every promise held, except [in one run](#a-thousand-machines).
 
@@ -680,7 +680,7 @@ One run of 140 s had all three. **No request failed.** Each victim is a host and
 | A region is cut off for 28 s, and returns | 400,000 | 5.6 s | 8.5 s | 7.7 s |
 | A node stays silent | 41,715 | 3.9 s | 4.4 s | 4.1 s |
 
-![Goodput and wait at 400,000 requests/s, through the three faults](../docs/results/full-faults/time.svg)
+![Goodput and wait at 400,000 requests/s, through the three faults](results/full-faults/time.svg)
 
 The lost region's clients moved to the four others in equal shares (`kill.refuge=all`). We did not send them all to the nearest, whose edges had no room for that. The cut was healed at 88 s in the plot, and the clients
 went back from 100 s; the waits of 2 s in between come as the objects go home. The floors stay those of a whole cluster, so a level stretch after a fault is the longer way to a replica.
@@ -727,6 +727,6 @@ packets for each request grow only until no two calls share one.
 - 36 sockets had not got their last events when the run ended. All were of one region, on rooms of the region that had been cut off, and the network said that one edge there could still not reach it.
   Such a socket [now closes](sockets-through-failover.md), so that its client can move; that has run only in the simulation.
 
-![Goodput and wait on 1,000 machines at 200,000 requests/s](../docs/results/thousand-faults-half/time.svg)
+![Goodput and wait on 1,000 machines at 200,000 requests/s](results/thousand-faults-half/time.svg)
 
 In both runs the cut came about 5 s later than its clients had been told, so they had moved already. Waits rose to 6 s once more when they went back, and we did not find out why. For the runs before these, which failed, see [the journal](many-machines.md); likewise for [rolling restarts](leaving.md).

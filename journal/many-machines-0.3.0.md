@@ -18,7 +18,7 @@ The smallest size goes first. It tries the scripts, and chooses how to divide th
 The server is that of `6775bf8a`, and the generator that of `48f6f10e`. Every run had TLS between nodes and with clients, and tokens. Waits are a warm write's, in ms above the floor, unless a row says otherwise.
 Steady runs measured 25 to 40 s, after 10 to 25 s of warming up. Each row is one run. Sockets and active objects grow with the cluster, and deliveries equal requests.
 The generators had 72,000 HTTP connections at the full size, where the workload names 100,000, to leave the edges room under their limit of 20,000 open files.
-[docs/results/0.3.0](../docs/results/0.3.0) has the reports.
+[results/0.3.0](results/0.3.0) has the reports.
 
 The machines are virtual, with AMD EPYC cores and 4 GiB for each. All of a machine's traffic passes through a tunnel that runs on one thread of that machine.
 **They were much slower than those of `ec2bb6d`, so the figures of the two do not compare.** At the same load an edge had the same 85,000 packets a second, and the stores sent the same bytes.

@@ -1,7 +1,7 @@
 # Many machines
 
 Before [the large runs](benchmarks-until-0.2.0.md#many-machines) we carried a quarter of `peak-cluster` on real machines in five regions. It showed that failover was not ready.
-Each region had two nodes of four cores that were host and store, and there were three million objects. The raw summaries are `small-*` and `shared-*` in [docs/results](../docs/results).
+Each region had two nodes of four cores that were host and store, and there were three million objects. The raw summaries are `small-*` and `shared-*` in [journal/results](results).
 
 | Waits are ms above the floor: p50 / p99 / p99.9 | Required | *Small*: 75 edges on one core each, `9b1b041` | *Shared*: 80 edges on 20 machines of four cores, `cd0d976` |
 |---|---|---|---|

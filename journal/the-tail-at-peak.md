@@ -54,7 +54,7 @@ Nor did we spare local messages the estimate of their size. It is about 1% of th
 
 ## Beside the roofline
 
-`counters` at 8,000/s on three cores of a busy machine, both with a beat of 4 ms, one run each of [`bench/stages`](../docs/bench.md#where-the-cpu-goes-and-the-roofline).
+`counters` at 8,000/s on three cores of a busy machine, both with a beat of 4 ms, one run each of [`bench/stages`](../bench/README.md#where-the-cpu-goes-and-the-roofline).
 
 | µs a write | Minimal server | `3d2cf9d2` |
 |---|--:|--:|

@@ -27,4 +27,4 @@ A client of the check tries a stopped node for 3 s before it turns to the next, 
 ## What was not tried
 
 Separate roles, sockets and Yjs documents, tokens, moves, heavy load, faults while both builds run, and going back to the old build.
-[The operator's guide](../CHANGELOG.md#from-d105f5d5-or-earlier) lists the limits of a mixed cluster. Those come from the journal's entries for each fix, and not from this check.
+[The operator's guide](../docs/upgrading.md#from-d105f5d5-or-earlier) lists the limits of a mixed cluster. Those come from the journal's entries for each fix, and not from this check.

@@ -67,7 +67,7 @@ The limits are counted so:
 
 ## Pushing 3b49e20f
 
-[docs/results/3b49e20f](../docs/results/3b49e20f) has the reports. Each row is one run on the same objects, in this order. Waits are a warm write's, in ms above the floor.
+[results/3b49e20f](results/3b49e20f) has the reports. Each row is one run on the same objects, in this order. Waits are a warm write's, in ms above the floor.
 
 | Requests/s; deliveries/s | Edges | Failed | p50; p99 | Echo, p99 | Stolen | µs for a request: nodes; machines | The witnesses |
 |---|--:|--:|--:|--:|--:|--:|---|

@@ -118,10 +118,7 @@ class TutorialTest {
    * the effect has to fail.
    */
   private void runTheExamplesOfMessages() throws IOException {
-    for (Markdown.Block block : Markdown.blocksOf("docs/messages.md", port)) {
-      follow(block);
-    }
-    for (String page : List.of("docs/http.md", "docs/recipes.md")) {
+    for (String page : List.of("docs/messages.md", "docs/http.md", "docs/recipes.md")) {
       for (Markdown.Block block : Markdown.blocksOf(page, port)) {
         if (block.language().equals("java")) {
           follow(block);

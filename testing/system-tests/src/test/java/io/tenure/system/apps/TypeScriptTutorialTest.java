@@ -23,6 +23,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Order(2)
 class TypeScriptTutorialTest {
   private static final Pattern SOURCE_FILE = Pattern.compile("`(\\w+/[\\w.]+\\.ts)`:\\s*$");
+  private static final List<String> PAGES_WITH_CLASSES =
+      List.of("objects", "messages", "sql", "http", "raw-sockets", "instances", "durable-objects");
 
   @TempDir private Path temporary;
   private Path workspace;
@@ -98,8 +100,8 @@ class TypeScriptTutorialTest {
 
   private void buildTheOtherPagesClasses() throws IOException {
     int count = 0;
-    for (String page : List.of("docs/typescript.md", "docs/durable-objects.md")) {
-      for (Markdown.Block block : Markdown.blocksOf(page, port)) {
+    for (String page : PAGES_WITH_CLASSES) {
+      for (Markdown.Block block : Markdown.blocksOf("docs/" + page + ".md", port)) {
         if (block.language().equals("ts") && block.text().contains("export class")) {
           Files.writeString(project.resolve("src/example%d.ts".formatted(++count)), block.text());
           Files.writeString(
@@ -109,7 +111,8 @@ class TypeScriptTutorialTest {
         }
       }
     }
-    terminals.run("npm run build", List.of("Built…auction, counter, order, room, todo-list."));
+    String types = "auction, chat, counter, library, order, page, room, ticker, todo-list, wallet";
+    terminals.run("npm run build", List.of("Built…" + types + "."));
   }
 
   private Path fileNamedBefore(Markdown.Block block) {
