@@ -166,6 +166,11 @@ export abstract class DurableObject<Event = unknown> {
     this.#turn.deleteObject();
   }
 
+  /** Drops the kept events of earlier turns, so that no subscriber can have them replayed. */
+  protected dropEvents(): void {
+    this.#turn.tell("dropEvents");
+  }
+
   /** The id of the socket on which the present call came. A read-only method may not ask. */
   protected callingSocket(): string | undefined {
     return this.#turn.ask("callingSocket")[0];

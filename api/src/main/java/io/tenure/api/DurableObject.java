@@ -132,6 +132,15 @@ public abstract class DurableObject {
   }
 
   /**
+   * Drops the kept events of earlier turns, so that no subscriber can have them replayed. Call it when
+   * you delete data that those events quote. A socket that still lacks one gets a {@code reset}.
+   * Event numbers go on. Like a write, this counts only if the turn returns.
+   */
+  protected final void dropEvents() {
+    context.dropEvents();
+  }
+
+  /**
    * Override this to decide who may open a socket, and throw {@link Rejected} to refuse one. It
    * runs as an ordinary turn, once for each socket, before that gets any event or makes any call.
    */

@@ -1,5 +1,7 @@
 package io.tenure.admin;
 
+import java.util.OptionalLong;
+import java.util.Optional;
 import io.tenure.wire.LogPosition;
 import java.util.BitSet;
 import java.util.List;
@@ -44,6 +46,15 @@ public interface ClusterControls {
 
   /** Done once the map has it. With an empty prefix, one that exists gains these regions. */
   CompletableFuture<Outcome> declare(String jurisdiction, String prefix, List<String> regions);
+
+  /**
+   * Has all that is left of these erased objects removed. Gives the round in which that will be done,
+   * or nothing if the coordinator has not taken them in time.
+   */
+  CompletableFuture<OptionalLong> purge(List<String> objects);
+
+  /** Empty if no coordinator answers. */
+  CompletableFuture<Optional<ErasureStatus>> erasure(long round);
 
   /** Done once the first shard has none of these shares. Until then, ask again after no answer. */
   CompletableFuture<Outcome> moveShares(int from, int to, BitSet shares);

@@ -25,7 +25,8 @@ import tools.jackson.databind.json.JsonMapper;
 /** The node that a command talks to. */
 final class Contact {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
-  private static final int MOST_ATTEMPTS = 12;
+  private static final Duration PAUSE = Duration.ofSeconds(2);
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
   private static final String NAME = "[A-Za-z0-9][A-Za-z0-9._-]*";
 
   /** Its message is for the operator. */
@@ -154,13 +155,16 @@ final class Contact {
     }
   }
 
-  /** Posts a request that is safe to repeat, for up to a minute while no coordinator answers. */
-  String sendUntilAnswered(String path, byte[] body) throws Failure, InterruptedException {
-    for (int attempt = 1; ; attempt++) {
+  /** For a request that is safe to repeat. A failover, or a coordinator that is busy, is waited for. */
+  String sendUntilAnswered(String verb, String path, byte[] body) throws Failure, InterruptedException {
+    long begunNanos = System.nanoTime();
+    for (; ; Thread.sleep(PAUSE)) {
       try {
-        return send("POST", path, body);
+        return send(verb, path, body);
       } catch (Failure e) {
-        if (e.status != HttpURLConnection.HTTP_GATEWAY_TIMEOUT || attempt == MOST_ATTEMPTS) {
+        // A wrong address fails at once.
+        boolean wasNeverThere = e.status == Failure.NO_ANSWER && System.nanoTime() - begunNanos < PAUSE.toNanos();
+        if (!e.isPassing() || wasNeverThere || System.nanoTime() - begunNanos > PATIENCE.toNanos()) {
           throw e;
         }
       }

@@ -1,5 +1,8 @@
 package io.tenure.admin;
 
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.OptionalLong;
+import io.tenure.wire.Purge;
 import com.google.protobuf.Message;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.GroupClient;
@@ -179,6 +182,19 @@ public final class Envoy implements ClusterControls, Receiver {
   public CompletableFuture<Outcome> declare(String name, String prefix, List<String> regions) {
     Jurisdiction.Builder wished = Jurisdiction.newBuilder().setName(name).setPrefix(prefix);
     return wish(Wish.newBuilder().setJurisdiction(wished.addAllRegions(regions)));
+  }
+
+  @Override
+  public CompletableFuture<OptionalLong> purge(List<String> objects) {
+    Purge.Builder purge = Purge.newBuilder().setId(ThreadLocalRandom.current().nextLong()).addAllObjects(objects);
+    return ask(Question.newBuilder().setWish(Wish.newBuilder().setPurge(purge)))
+        .thenApply(answer -> answer.stream().mapToLong(it -> it.getWish().getPurgeRound()).findFirst());
+  }
+
+  @Override
+  public CompletableFuture<Optional<ErasureStatus>> erasure(long round) {
+    return ask(Question.newBuilder().setOverview(Question.Plain.getDefaultInstance()))
+        .thenApply(answer -> answer.map(it -> new PurgeProgress(it.getOverview()).statusOf(round)));
   }
 
   private CompletableFuture<Outcome> wish(Wish.Builder wish) {

@@ -43,7 +43,7 @@ public final class JurisdictionCommand {
       String path =
           "jurisdictions/%s%s?regions=%s%s"
               .formatted(Contact.escaped(name), suffix, Contact.escaped(regions), moreQuery);
-      contact.sendUntilAnswered(path, new byte[0]);
+      contact.sendUntilAnswered("POST", path, new byte[0]);
     }
   }
 
@@ -80,7 +80,7 @@ public final class JurisdictionCommand {
     private void awaitHolding() throws Contact.Failure, InterruptedException {
       for (String said = ""; ; Thread.sleep(POLL)) {
         Optional<JurisdictionStatus> found =
-            wish.contact.status().jurisdictions().stream()
+            Contact.parse(wish.contact.sendUntilAnswered("GET", "status", new byte[0])).jurisdictions().stream()
                 .filter(it -> it.name().equals(wish.name))
                 .findFirst();
         if (found.isPresent() && !found.get().sentence().equals(said)) {

@@ -23,6 +23,9 @@ final class PurgeProgress {
   static final String AWAITS_RESTORE =
       "It is ready for the restore, and will hold soon after that.";
 
+  /** Longer than a restart mostly takes. */
+  private static final long SILENT_MILLIS = 15_000;
+
   private final ClusterMap map;
   private final Map<String, Sighting> sightings = new TreeMap<>();
   private final Map<Integer, PurgeReport> reports = new HashMap<>();
@@ -42,9 +45,7 @@ final class PurgeProgress {
           Optional.of(
               "Its shards are being founded. They need running stores in three of its regions, and a host.");
       case GATHERING -> Optional.of(describeGathering(jurisdiction.getName()));
-      case CLEARING ->
-          waitOf(jurisdiction.getPurgeRound(), Scrubs.storesOutside(map, jurisdiction).toList())
-              .or(() -> Optional.of("Its old copies have just been cleared."));
+      case CLEARING -> Optional.of(describeClearing(jurisdiction));
       default -> Optional.empty();
     };
   }
@@ -58,32 +59,54 @@ final class PurgeProgress {
         .formatted(sent, someOf(shardsWithout(it -> it.getGatheredList().contains(name))));
   }
 
-  /** Empty once nothing that this round has removed can be on these stores. */
-  Optional<String> waitOf(long round, List<String> stores) {
+  private String describeClearing(Jurisdiction jurisdiction) {
+    ErasureStatus status =
+        statusOf(jurisdiction.getPurgeRound(), Scrubs.storesOutside(map, jurisdiction).toList());
+    return Stream.concat(Stream.ofNullable(status.waitingFor()), status.unreached().stream())
+        .reduce((one, other) -> one + " " + other)
+        .orElse("Its old copies have just been cleared.");
+  }
+
+  ErasureStatus statusOf(long round) {
+    return statusOf(round, Scrubs.storesOutside(map, Jurisdiction.getDefaultInstance()).toList());
+  }
+
+  /** A store that has been quiet for only a moment is waited for. */
+  private ErasureStatus statusOf(long round, List<String> stores) {
+    List<String> silent = stores.stream().filter(this::isSilent).toList();
+    List<String> busy =
+        stores.stream().filter(it -> !isSilent(it) && scrubsOf(it).getRound() < round).toList();
+    List<String> keeping = stores.stream().filter(it -> scrubsOf(it).getSetAsideCount() > 0).toList();
+    return new ErasureStatus(
+        waitOfShards(round)
+            .or(() -> sentence("Stores that are still rewriting their files: %s.", busy))
+            .orElse(null),
+        Stream.of(
+                sentence(
+                    "Silent stores may have old copies until they are back: %s. If one is gone for good, remove it and wipe its disk.",
+                    silent),
+                sentence("Stores have set folders aside, which ./tenure status names: %s.", keeping))
+            .flatMap(Optional::stream)
+            .toList());
+  }
+
+  private boolean isSilent(String node) {
+    return !sightingOf(node).getAlive() && sightingOf(node).getSilentMillis() >= SILENT_MILLIS;
+  }
+
+  private Optional<String> waitOfShards(long round) {
     if (map.getPurgeRound() < round) {
       return Optional.of("An earlier purge, or a transfer of shares, has to end first.");
     } else if (map.getEndedPurgeRound() < round) {
       return Optional.of(
-          "Shards that are still dropping what is left: %s."
+          "Shards that are still dropping the results of keys: %s."
               .formatted(someOf(shardsWithout(it -> it.getRound() >= round))));
     } else if (map.getPurgesList().stream().anyMatch(it -> it.getRound() <= round)) {
       return Optional.of(
-          "Shards that are still dropping its history: %s."
+          "Shards that are still dropping history: %s."
               .formatted(someOf(shardsWithout(it -> it.getArchivedRound() >= round))));
     }
-    List<String> silent = stores.stream().filter(it -> !sightingOf(it).getAlive()).toList();
-    List<String> living = stores.stream().filter(it -> sightingOf(it).getAlive()).toList();
-    List<String> busy = living.stream().filter(it -> scrubsOf(it).getRound() < round).toList();
-    List<String> keeping =
-        living.stream().filter(it -> scrubsOf(it).getSetAsideCount() > 0).toList();
-    return Stream.of(
-            sentence("Stores that are still rewriting their files: %s.", busy),
-            sentence(
-                "Silent stores may have old copies: %s. Start them, or remove them and wipe their disks.",
-                silent),
-            sentence("Stores have set folders aside, which ./tenure status names: %s.", keeping))
-        .flatMap(Optional::stream)
-        .reduce((one, other) -> one + " " + other);
+    return Optional.empty();
   }
 
   List<String> warnings() {

@@ -1,5 +1,6 @@
 package io.tenure.backup;
 
+import io.tenure.wire.RestoreHead;
 import com.google.protobuf.ByteString;
 import io.tenure.legacy.OldCommits;
 import io.tenure.store.shard.MovedObjects;
@@ -40,6 +41,7 @@ final class BackedUpObject {
   private final String object;
   private final MovedObjects moved;
   private long lastEvent;
+  private long erasures;
 
   /** Checks the whole backup. */
   BackedUpObject(BackupReader backup, String object)
@@ -67,6 +69,9 @@ final class BackedUpObject {
               prepared.put(row.getKey(), row.getValue());
             } else if (row.getKey().startsWith(StateKeys.RESTORE_HEAD)) {
               restore.add(row);
+              if (row.getKey().equals(StateKeys.RESTORE_HEAD)) {
+                erasures = RestoreHead.parseFrom(row.getValue()).getErasures();
+              }
             }
           });
     }
@@ -96,6 +101,11 @@ final class BackedUpObject {
   /** The number of the object's last event. It is known once the rows have been visited. */
   long lastEvent() {
     return lastEvent;
+  }
+
+  /** How often it had been erased. That too is known once the rows have been visited. */
+  long erasures() {
+    return erasures;
   }
 
   private static void forEachRowIn(Path file, Visitor visitor) throws BackupException, IOException {

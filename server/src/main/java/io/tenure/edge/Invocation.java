@@ -115,6 +115,10 @@ public record Invocation(
     return new Invocation(object, Methods.DELETE, ByteString.EMPTY, false, key, "", false);
   }
 
+  public static Invocation erase(String object) {
+    return new Invocation(object, Methods.ERASE, ByteString.EMPTY, false, "", "", false);
+  }
+
   /** An operator's end to the object's quarantine. The key may be empty. */
   public static Invocation endQuarantine(String object, String key) {
     return new Invocation(object, Methods.END_QUARANTINE, ByteString.EMPTY, false, key, "", false);

@@ -190,6 +190,7 @@ final class CallIntake {
     return switch (call.getMethod()) {
       case "" -> new Work.Join();
       case Methods.DELETE -> new Work.Delete();
+      case Methods.ERASE -> new Work.Erase();
       case Methods.END_QUARANTINE -> new Work.EndQuarantine();
       case Methods.DEAD_LETTERS -> new Work.DeadLetters();
       case Methods.QUERY_DATABASE -> new Work.QueryDatabase();

@@ -1,5 +1,6 @@
 package io.tenure.node;
 
+import io.tenure.admin.EraseCommand;
 import io.tenure.admin.ClusterIdCommand;
 import io.tenure.admin.DeadLettersCommand;
 import io.tenure.admin.DrainCommand;
@@ -40,6 +41,7 @@ public final class Main {
           RemoveCommand.class,
           MoveSharesCommand.class,
           JurisdictionCommand.class,
+          EraseCommand.class,
           VouchCommand.class,
           DeadLettersCommand.class,
           SqlCommand.class,

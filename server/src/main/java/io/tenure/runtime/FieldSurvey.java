@@ -146,6 +146,11 @@ final class FieldSurvey extends UserObject {
     }
 
     @Override
+    public void dropEvents() {
+      throw cannotWrite();
+    }
+
+    @Override
     public long emit(ByteString json) {
       throw cannotWrite();
     }

@@ -69,6 +69,9 @@ public interface TurnState {
   /** Deletes every key, and the events of earlier turns. Event numbers go on. */
   void deleteObject();
 
+  /** Deletes only the events of earlier turns. */
+  void dropEvents();
+
   /** Whether this turn, or an earlier step of its transaction, has a deletion that is not saved. */
   default boolean deletesObject() {
     return false;

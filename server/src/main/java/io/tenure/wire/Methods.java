@@ -7,6 +7,12 @@ public final class Methods {
   /** Deletes the object, and runs none of its code. */
   public static final String DELETE = "delete()";
 
+  /**
+   * The same, and also drops its dead letters, and bars the restore of any earlier state. The result
+   * says whether it still has unfinished work with other objects, whose records stay.
+   */
+  public static final String ERASE = "erase()";
+
   /** Ends the object's quarantine and forgets its strikes, and runs none of its code. */
   public static final String END_QUARANTINE = "endQuarantine()";
 
@@ -67,6 +73,7 @@ public final class Methods {
   /** Whether it is one that an operator makes, and that every type therefore has. */
   public static boolean isOperators(String method) {
     return method.equals(DELETE)
+        || method.equals(ERASE)
         || method.equals(END_QUARANTINE)
         || method.equals(DEAD_LETTERS)
         || method.equals(QUERY_DATABASE)

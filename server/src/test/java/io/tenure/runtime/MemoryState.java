@@ -71,6 +71,9 @@ public class MemoryState implements TurnState {
   }
 
   @Override
+  public void dropEvents() {}
+
+  @Override
   public void deleteObject() {
     entries.clear();
   }

@@ -67,6 +67,8 @@ public interface ObjectContext {
 
   void deleteObject();
 
+  void dropEvents();
+
   Optional<String> callingSocket();
 
   void sendTo(Collection<String> sockets, Object data);

@@ -1,5 +1,9 @@
 package io.tenure.coordinator.purges;
 
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.Map;
+import io.tenure.wire.Purge;
 import io.tenure.cluster.Layout;
 import io.tenure.coordinator.membership.JurisdictionRules;
 import io.tenure.wire.ClusterMap;
@@ -9,19 +13,28 @@ import io.tenure.wire.WishAnswer;
 import java.util.Optional;
 
 /**
- * Operators' requests for jurisdictions. The asker repeats one until the map shows it, so it is
+ * Operators' requests for jurisdictions and purges. The asker repeats one until the map shows it, so it is
  * kept only in memory, and only until the next plan.
  */
 public final class PurgeWishes {
+  /** Every node has the map, so further purges wait while it has so many bytes of them. */
+  private static final int MOST_PURGE_BYTES = 256 << 10;
+
+  /** By their ids. */
+  private final Map<Long, Purge> purges = new TreeMap<>();
+
   /** Null if there is none. One for each plan, since each is judged by the present map. */
   private Jurisdiction wished;
 
   public static boolean includes(Wish wish) {
-    return wish.hasJurisdiction();
+    return wish.hasJurisdiction() || wish.hasPurge();
   }
 
   /** Empty if the question should be asked again shortly. */
   public Optional<WishAnswer> consider(Wish wish, Layout layout) {
+    if (wish.hasPurge()) {
+      return consider(wish.getPurge(), layout.map());
+    }
     var rules = new JurisdictionRules(layout);
     if (rules.isGranted(wish.getJurisdiction())) {
       return Optional.of(WishAnswer.getDefaultInstance());
@@ -33,6 +46,22 @@ public final class PurgeWishes {
     return objection.map(why -> WishAnswer.newBuilder().setRefusal(why).build());
   }
 
+  private Optional<WishAnswer> consider(Purge wish, ClusterMap map) {
+    Optional<Purge> granted = grantedIn(map, wish.getId());
+    int bytes =
+        Stream.concat(map.getPurgesList().stream(), purges.values().stream())
+            .mapToInt(Purge::getSerializedSize)
+            .sum();
+    if (granted.isEmpty() && bytes + wish.getSerializedSize() <= MOST_PURGE_BYTES) {
+      purges.put(wish.getId(), wish);
+    }
+    return granted.map(it -> WishAnswer.newBuilder().setPurgeRound(it.getRound()).build());
+  }
+
+  private static Optional<Purge> grantedIn(ClusterMap map, long id) {
+    return map.getPurgesList().stream().filter(it -> it.getId() == id).findFirst();
+  }
+
   /** The map with the wishes that still stand. */
   public ClusterMap amend(ClusterMap present) {
     ClusterMap map = present;
@@ -42,11 +71,19 @@ public final class PurgeWishes {
         map = rules.granting(wished);
       }
     }
+    if (!purges.isEmpty()) {
+      ClusterMap.Builder next = map.toBuilder();
+      purges.values().stream()
+          .filter(it -> grantedIn(present, it.getId()).isEmpty())
+          .forEach(it -> Purges.add(next, Purge.newBuilder().setId(it.getId()).addAllObjects(it.getObjectsList())));
+      map = next.build();
+    }
     forget();
     return map;
   }
 
   public void forget() {
     wished = null;
+    purges.clear();
   }
 }

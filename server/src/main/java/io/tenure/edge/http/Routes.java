@@ -145,9 +145,14 @@ final class Routes {
       return;
     }
     if (ClusterRoutes.has(path)) {
-      ClusterControls cluster =
-          node.cluster().orElseThrow(() -> new Refusal(Code.UNAVAILABLE, "this node is starting"));
-      ClusterRoutes.serve(request, path, cluster).thenAcceptAsync(client::respond, loop);
+      ClusterRoutes.serve(request, path, cluster()).thenAcceptAsync(client::respond, loop);
+      return;
+    }
+    if (EraseRoute.has(path)) {
+      var route = new EraseRoute(cluster(), client);
+      allow(request, EraseRoute.erases(path) ? POST : GET);
+      (EraseRoute.erases(path) ? route.erase(edge(), bodyOf(request)) : route.status(path))
+          .thenAcceptAsync(client::respond, loop);
       return;
     }
     if (FoundingRoutes.has(path)) {
@@ -266,6 +271,10 @@ final class Routes {
     } else {
       answer(client, edge().inspector().object(object));
     }
+  }
+
+  private ClusterControls cluster() throws Refusal {
+    return node.cluster().orElseThrow(() -> new Refusal(Code.UNAVAILABLE, "this node is starting"));
   }
 
   private CompletableFuture<?> list(String type, Map<String, String> query) throws Refusal {

@@ -35,9 +35,9 @@ record Committer(Tenancy tenancy) {
       Activation activation, Request request, Turn turn, KeyDraft record, Reply.Builder reply) {
     turn.numberSilentDeletion();
     Events events = null;
-    if ((!turn.events().isEmpty() || turn.deletesObject()) && !activation.subscribers().isEmpty()) {
+    if ((!turn.events().isEmpty() || turn.dropsEvents()) && !activation.subscribers().isEmpty()) {
       long first = turn.lastEvent() - turn.events().size() + 1;
-      events = Events.of(first, turn.events(), turn.deletesObject());
+      events = Events.of(first, turn.events(), turn.dropsEvents());
     }
     RawSockets raw = activation.rawSocketsOrNull();
     List<SocketOutput> direct =

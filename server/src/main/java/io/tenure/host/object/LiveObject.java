@@ -246,6 +246,8 @@ public final class LiveObject {
       lastEvent = Math.max(lastEvent, commit.rare().getSkipsEventsThrough());
       lastDeletedEvent = lastEvent;
       discardInstance();
+    } else if (commit.rare().getDropsEvents()) {
+      lastDeletedEvent = lastEvent;
     }
     lastEvent += commit.eventCount();
     lastBatch = batch;

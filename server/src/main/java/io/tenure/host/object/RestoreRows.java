@@ -74,6 +74,8 @@ record RestoreRows(Turn turn) {
     } else if (request.getNumber() != 0 && request.getFormat() < layout.map().getFormat()) {
       return Replies.error(
           Status.BAD_REQUEST, "this command is older than the cluster. Use the nodes' release");
+    } else if (request.getNumber() != 0 && request.getErasures() < head().getErasures()) {
+      return Replies.error(Status.BAD_REQUEST, "the object has been erased since then, so that state cannot come back");
     }
     if (request.getNumber() == head().getNumber() + 1) {
       discardUpload();
@@ -81,6 +83,7 @@ record RestoreRows(Turn turn) {
           RestoreHead.newBuilder()
               .setNumber(request.getNumber())
               .setId(request.getId())
+              .setErasures(Math.max(head().getErasures(), request.getErasures()))
               .setPieces(request.getPieces())
               .setLastEvent(request.getLastEvent())
               .setStage(Stage.UPLOADING));
@@ -154,6 +157,10 @@ record RestoreRows(Turn turn) {
           .forEach(index -> turn.delete(RestorePieces.keyOf(index)));
       put(head.toBuilder().clearArrived().setStage(Stage.NONE));
     }
+  }
+
+  void noteErasure() {
+    put(head().toBuilder().setErasures(head().getErasures() + 1));
   }
 
   /** Takes the next step of a restore that is decided. */

@@ -1,5 +1,6 @@
 package io.tenure.host.object;
 
+import io.tenure.host.outbox.DeadLetterRows;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.host.alarms.AlarmAttempt;
@@ -335,6 +336,18 @@ public sealed interface Work {
       }
       new RestoreRows(turn).discardUpload();
       return new Start.End(noResult());
+    }
+  }
+
+  /** See {@link Methods#ERASE}. */
+  record Erase() implements Work {
+    @Override
+    public Start prepare(Request request, Activation activation, Turn turn) {
+      boolean isUnfinished = UnfinishedWork.isIn(turn);
+      var _ = new Delete().prepare(request, activation, turn);
+      new DeadLetterRows(turn).removeAll();
+      new RestoreRows(turn).noteErasure();
+      return new Start.End(new Outcome.Returned(ByteString.copyFromUtf8("{\"unfinished\":" + isUnfinished + "}")));
     }
   }
 

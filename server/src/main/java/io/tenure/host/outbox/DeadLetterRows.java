@@ -87,6 +87,15 @@ public record DeadLetterRows(TurnState state) {
     putHead(head);
   }
 
+  /** Their numbers stay used. */
+  public void removeAll() {
+    DeadLetterHead head = head();
+    if (head.getLetters() > 0) {
+      state.clear(keyOf(0), keyOf(head.getLastNumber() + 1));
+      putHead(head.toBuilder().clearLetters().clearBytes().setGoneThroughNumber(head.getLastNumber()));
+    }
+  }
+
   private void putHead(DeadLetterHead.Builder head) {
     head.setIsFull(head.getLetters() >= MOST_LETTERS || head.getBytes() >= MOST_BYTES);
     state.put(StateKeys.DEAD_LETTER_HEAD, head.build().toByteString());

@@ -40,6 +40,7 @@ final class RareTurnParts {
   boolean isStep;
   boolean deletesObject;
   long skipsEventsThrough;
+  boolean dropsEvents;
 
   /** How many of the events are those of earlier calls in the same transaction. */
   int adoptedEvents;
@@ -75,7 +76,7 @@ final class RareTurnParts {
   }
 
   boolean needCommit() {
-    return erases() || strikes != null;
+    return erases() || dropsEvents || strikes != null;
   }
 
   RareParts.Builder addTo(RareParts.Builder parts) {
@@ -83,6 +84,7 @@ final class RareTurnParts {
       parts.setDeletesObject(deletesObject).addAllClears(clears);
       parts.setSkipsEventsThrough(skipsEventsThrough).setEmitsAfterDeletion(emitsAfterDeletion);
     }
+    parts.setDropsEvents(dropsEvents);
     return strikes == null ? parts : parts.setStrikes(strikes);
   }
 }

@@ -262,7 +262,8 @@ public final class Turn implements TurnState {
     rare().staged = null;
     KeyRange keys = KeyRange.newBuilder().setFrom(from).setTo(to).build();
     forgetWrites(keys);
-    if (!rare.deletesObject && !rare.clears.contains(keys)) {
+    boolean isCovered = rare.deletesObject && !StateKeys.isLasting(from);
+    if (!isCovered && !rare.clears.contains(keys)) {
       clearInOwnCache(keys);
       rare().clears = rare.clears.isEmpty() ? new LinkedHashSet<>() : rare.clears;
       rare.clears.add(keys);
@@ -283,6 +284,16 @@ public final class Turn implements TurnState {
       events.subList(0, rare.adoptedEvents).clear();
       rare().adoptedEvents = 0;
     }
+  }
+
+  @Override
+  public void dropEvents() {
+    rare().dropsEvents = true;
+  }
+
+  /** Whether the events of earlier turns go, by themselves or with the object. */
+  public boolean dropsEvents() {
+    return rare.dropsEvents || rare.deletesObject;
   }
 
   /** Also uses up the event numbers up to this one. Such a turn must emit nothing. */
@@ -611,6 +622,7 @@ public final class Turn implements TurnState {
       rare().emitsAfterDeletion = parts.getEmitsAfterDeletion();
       rare().skipsEventsThrough = parts.getSkipsEventsThrough();
     }
+    rare().dropsEvents = parts.getDropsEvents();
     parts.getClearsList().forEach(keys -> clear(keys.getFrom(), keys.getTo()));
     changes.writes().forEach(it -> write(it.getKey(), it.hasValue() ? it.getValue() : null, it));
     events = new ArrayList<>(changes.events());

@@ -326,6 +326,12 @@ public final class GuardedState implements TurnState {
   }
 
   @Override
+  public void dropEvents() {
+    admitWrite(0);
+    state.dropEvents();
+  }
+
+  @Override
   public long emit(ByteString json) {
     admitWrite(json.size());
     try {

@@ -210,6 +210,7 @@ final class ScriptRun {
       case "sendTo" -> object.sendTo(in.texts(), in.jsonOrBytes());
       case "closeSocket" -> object.closeSocket(in.text(), new Rejected(in.text(), in.text()));
       case "deleteObject" -> object.deleteObject();
+      case "dropEvents" -> object.dropEvents();
       case "setAlarm" -> object.setAlarm(in.text(), Instant.ofEpochMilli(in.number()));
       case "clearAlarm" -> object.clearAlarm(in.text());
       case "alarmTime" ->

@@ -221,6 +221,7 @@ public final class MessageRules {
     Predicate<NodeIdentity> rule = QUESTIONS.get(question.getKindCase());
     return rule != null
         && rule.test(sender)
+        && (!question.getWish().hasPurge() || EDGE.test(sender))
         && (!question.hasTrialLease() || HOST.test(sender))
         && (question.getDeploymentMark() == 0 || REPLICA.test(sender));
   }

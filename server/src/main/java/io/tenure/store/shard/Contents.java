@@ -36,6 +36,8 @@ final class Contents {
     if (commit.deletesObject()) {
       lease.lastEvent = Math.max(lease.lastEvent, commit.rare().getSkipsEventsThrough());
       delete(lease);
+    } else if (commit.rare().getDropsEvents()) {
+      deleteEvents(lease);
     }
     for (int i = 0; i < commit.rare().getClearsCount(); i++) {
       KeyRange keys = commit.rare().getClears(i);

@@ -1,0 +1,131 @@
+package io.tenure.admin;
+
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.JsonNode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Command;
+import java.util.concurrent.Callable;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Optional;
+import java.util.Map;
+import java.util.List;
+/** The command line of {@code ./tenure erase}. */
+@Command(
+    name = "erase",
+    sortOptions = false,
+    description = {
+      "Deletes objects for good, with their dead letters, the results of their keys and their history"
+          + " in the archive, and waits until every store has rewritten its files.",
+      "No restore brings them back into this cluster. It is safe to run again."
+    },
+    footer = "Exits with 1 if it names something that it could not reach.")
+public final class EraseCommand implements Callable<Integer> {
+  public static final int MOST_PER_REQUEST = 200;
+
+  private static final Duration POLL = Duration.ofMillis(500);
+
+  /** Messages are mostly delivered, and sockets closed, within these pauses. */
+  private static final List<Duration> PAUSES_FOR_UNFINISHED_WORK =
+      List.of(Duration.ofSeconds(2), Duration.ofSeconds(10));
+
+  @Parameters(paramLabel = "TYPE/NAME", description = "The objects.")
+  List<String> named = new ArrayList<>();
+
+  @Option(names = "--from", paramLabel = "FILE", description = "A file with a further object on each line.")
+  Path file;
+
+  // Saves waiting for the stores. Off so that an exit code of 0 means that the data is gone. Give it
+  // in a script that erases often. The wait is timed in journal/erasure.md.
+  @Option(names = "--no-wait", description = "Returns once the objects are deleted. The rest goes on by itself.")
+  boolean noWait;
+
+  @Mixin private Contact contact;
+
+  private long round;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    try {
+      List<String> objects = objects();
+      List<String> unfinished = erase(objects);
+      System.out.printf("Deleted %s.%n", Words.counted(objects.size(), "object"));
+      for (Duration pause : PAUSES_FOR_UNFINISHED_WORK) {
+        if (!unfinished.isEmpty()) {
+          Thread.sleep(pause);
+          unfinished = erase(unfinished);
+        }
+      }
+      List<String> unreached = new ArrayList<>(noWait ? List.of() : awaitEnd());
+      for (String object : unfinished) {
+        unreached.add(
+            "%s still has messages, effects, calls or raw sockets under way, and keeps their contents. Erase it again once they have ended."
+                .formatted(object.replaceAll("\\p{Cntrl}", "?")));
+      }
+      return report(unreached);
+    } catch (Contact.Failure e) {
+      System.err.println("tenure erase: " + e.getMessage());
+      return 1;
+    }
+  }
+
+  /** All are checked first, so that a mistake in a long list erases nothing. */
+  private List<String> objects() throws Contact.Failure {
+    List<String> all = new ArrayList<>(named);
+    try {
+      if (file != null) {
+        Files.readAllLines(file).stream().filter(line -> !line.isEmpty()).forEach(all::add);
+      }
+    } catch (IOException e) {
+      throw new Contact.Failure("cannot read %s: %s".formatted(file, e));
+    }
+    Optional<String> mistake = all.stream().filter(it -> !it.matches("(?s)[^/]+/.+")).findFirst();
+    if (all.isEmpty() || mistake.isPresent()) {
+      throw new Contact.Failure("name each object as TYPE/NAME" + mistake.map(it -> ", and not as '" + it + "'").orElse(""));
+    }
+    return all.stream().distinct().toList();
+  }
+
+  /** Returns those that have unfinished work. */
+  private List<String> erase(List<String> objects) throws Contact.Failure, InterruptedException {
+    List<String> unfinished = new ArrayList<>();
+    for (int from = 0; from < objects.size(); from += MOST_PER_REQUEST) {
+      List<String> some = objects.subList(from, Math.min(objects.size(), from + MOST_PER_REQUEST));
+      byte[] body = JsonMapper.shared().writeValueAsBytes(Map.of("objects", some));
+      JsonNode answer = JsonMapper.shared().readTree(contact.sendUntilAnswered("POST", "erasures", body));
+      round = Math.max(round, answer.path("round").asLong());
+      answer.path("unfinished").forEach(it -> unfinished.add(it.asString()));
+    }
+    return unfinished;
+  }
+
+  private List<String> awaitEnd() throws Contact.Failure, InterruptedException {
+    for (String said = ""; ; Thread.sleep(POLL)) {
+      String json = contact.sendUntilAnswered("GET", "erasures/" + round, new byte[0]);
+      ErasureStatus status = JsonMapper.shared().readValue(json, ErasureStatus.class);
+      if (status.waitingFor() == null) {
+        return status.unreached();
+      } else if (!status.waitingFor().equals(said)) {
+        said = status.waitingFor();
+        System.out.println(said);
+      }
+    }
+  }
+
+  private int report(List<String> unreached) {
+    if (!unreached.isEmpty()) {
+      System.out.println("This could not be reached:");
+      unreached.forEach(it -> System.out.println("- " + it));
+    } else if (!noWait) {
+      System.out.println("Erased from every store, and from the archive if there is one.");
+    }
+    System.out.println(
+        "Earlier backups and exports, what the objects' code has logged, and what they have sent to others are yours to clear.");
+    return unreached.isEmpty() ? 0 : 1;
+  }
+}

@@ -1,0 +1,50 @@
+package io.tenure.system.law;
+
+import io.tenure.api.ReadOnly;
+import io.tenure.api.Rejected;
+import io.tenure.api.DurableLog;
+import io.tenure.api.DurableMap;
+import io.tenure.api.Cell;
+import io.tenure.api.DurableObject;
+/** Keeps a text in every kind of state. */
+public final class Patient extends DurableObject {
+  public record Note(String text) {}
+
+  private final Cell<String> name = cell("name", "");
+  private final DurableMap<String> findings = map("findings", String.class);
+  private final DurableLog<String> visits = log("visits", String.class, 1);
+
+  public String admit(String text) {
+    name.set(text);
+    findings.put(text, text);
+    visits.append(text);
+    sql().execute("CREATE TABLE IF NOT EXISTS notes (text TEXT)");
+    sql().execute("INSERT INTO notes VALUES (?)", text);
+    emit(text);
+    return text;
+  }
+
+  /** The object lives on without the text. */
+  public void forget(String text) {
+    name.set("anonymous");
+    findings.remove(text);
+    visits.append("forgotten");
+    sql().execute("DELETE FROM notes WHERE text = ?", text);
+    dropEvents();
+    emit("forgotten");
+  }
+
+  /** The message fails, and so becomes a dead letter. */
+  public void refer(String text) {
+    object(Patient.class, "specialist").send(Patient::refuse, text);
+  }
+
+  public void refuse(String text) {
+    throw new Rejected("not taking patients");
+  }
+
+  @ReadOnly
+  public String whoIsIt() {
+    return name.get();
+  }
+}
