@@ -10,7 +10,6 @@ import io.tenure.runtime.loading.JarDigest;
 import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.loading.JarScan;
 import io.tenure.runtime.sandbox.OwnThreads;
-import io.tenure.runtime.script.ScriptBundle;
 import io.tenure.runtime.shapes.Place;
 import io.tenure.runtime.values.DeclaredTypes;
 import io.tenure.runtime.values.ValueCodec;
@@ -46,7 +45,7 @@ public final class Application {
 
   private final Map<String, ReloadableType> types = new HashMap<>();
 
-  private final List<ScriptBundle> scripts;
+  private final List<ScriptCode> scripts;
   private final Map<String, ObjectType> scriptTypes = new HashMap<>();
 
   private final Environment environment;
@@ -66,10 +65,7 @@ public final class Application {
   private volatile String digest = "";
 
   private Application(
-      List<Class<?>> classes,
-      List<ScriptBundle> scripts,
-      JarLoader loader,
-      Environment environment) {
+      List<Class<?>> classes, List<ScriptCode> scripts, JarLoader loader, Environment environment) {
     this.scripts = scripts;
     this.loader = loader;
     this.environment = environment;
@@ -98,7 +94,7 @@ public final class Application {
 
   private void startScripts() {
     try {
-      scripts.forEach(ScriptBundle::start);
+      scripts.forEach(ScriptCode::start);
     } catch (ApplicationException e) {
       retireScripts();
       throw e;
@@ -107,7 +103,7 @@ public final class Application {
 
   /**
    * Finds the public, concrete subclasses of {@link DurableObject}. The jars share a class loader,
-   * so some may be libraries of the others. Some may be {@link ScriptBundle}s instead. No jars give
+   * so some may be libraries of the others. Some may be {@link ScriptCode}s instead. No jars give
    * no types.
    *
    * @throws ApplicationException if they cannot be served
@@ -118,8 +114,8 @@ public final class Application {
     for (String name : JarScan.objectClasses(jars)) {
       classes.add(classNamed(name, loader));
     }
-    List<ScriptBundle> scripts =
-        jars.stream().flatMap(jar -> ScriptBundle.open(jar, environment).stream()).toList();
+    List<ScriptCode> scripts =
+        jars.stream().flatMap(jar -> scriptIn(jar, environment).stream()).toList();
     if (classes.isEmpty() && scripts.isEmpty() && !jars.isEmpty()) {
       throw new ApplicationException("no public class in " + jars + " extends DurableObject");
     }
@@ -128,6 +124,7 @@ public final class Application {
     ValueCodec.warmUp();
     BrokenClasses.initialiseJdk();
     BrokenClasses.initialiseAllBeside(DurableObject.class);
+    BrokenClasses.initialiseAllBeside(Limits.class); // It is in the jar of the values.
     BrokenClasses.initialiseAllBeside(Application.class);
     var application = new Application(classes, scripts, loader, environment);
     application.digest = JarDigest.of(jars);
@@ -137,6 +134,10 @@ public final class Application {
 
   public static Application load(List<Path> jars) {
     return load(jars, Environment.EMPTY);
+  }
+
+  private static Optional<ScriptCode> scriptIn(Path file, Environment environment) {
+    return ScriptCode.Opener.INSTALLED.flatMap(opener -> opener.open(file, environment));
   }
 
   /** Loads the same code for another environment, even if its files have changed meanwhile. */
@@ -210,7 +211,7 @@ public final class Application {
         .toList();
   }
 
-  List<ScriptBundle> scripts() {
+  List<ScriptCode> scripts() {
     return scripts;
   }
 
@@ -278,7 +279,7 @@ public final class Application {
 
   /** Ends the Node processes of its scripts. They come back if those run again. */
   public void retireScripts() {
-    scripts.forEach(ScriptBundle::retire);
+    scripts.forEach(ScriptCode::retire);
   }
 
   /** Stops the threads and processes of its code. Call it once it has been replaced. */

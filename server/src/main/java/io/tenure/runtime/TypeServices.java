@@ -3,7 +3,6 @@ package io.tenure.runtime;
 import com.google.protobuf.ByteString;
 import io.tenure.runtime.fields.Fields;
 import io.tenure.runtime.outgoing.Invocations;
-import io.tenure.runtime.sql.TypeSql;
 import java.util.Map;
 
 /** What a {@link UserObject} shares with the others of its type, whatever their language. */
@@ -12,7 +11,7 @@ public interface TypeServices extends ObjectType {
 
   Fields fields();
 
-  TypeSql sql();
+  SqlEngine.Databases sql();
 
   Invocations invocations();
 

@@ -9,14 +9,12 @@ import io.tenure.api.Json;
 import io.tenure.api.ObjectRef;
 import io.tenure.api.Rejected;
 import io.tenure.api.spi.ObjectContext;
-import io.tenure.edge.Invocation;
 import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.runtime.binding.ArgumentMismatch;
 import io.tenure.runtime.binding.JsonEncoder;
 import io.tenure.runtime.fields.Fields;
 import io.tenure.runtime.fields.GuardedState;
 import io.tenure.runtime.outgoing.Outgoing;
-import io.tenure.runtime.sql.ObjectSql;
 import java.io.Serializable;
 import java.lang.reflect.Type;
 import java.time.Duration;
@@ -41,7 +39,7 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
   private GuardedState state;
 
   /** Null until the object asks for it. */
-  private ObjectSql sql;
+  private SqlEngine.Database sql;
 
   protected UserObject(TypeServices type, String object) {
     this.type = type;
@@ -168,9 +166,9 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
   }
 
   @Override
-  public ObjectSql sql() {
+  public SqlEngine.Database sql() {
     var _ = state();
-    sql = sql != null ? sql : new ObjectSql(this, type.sql(), type.environment().clock());
+    sql = sql != null ? sql : type.sql().open(this, type.environment().clock());
     return sql;
   }
 

@@ -13,7 +13,6 @@ import io.tenure.runtime.loading.Signatures;
 import io.tenure.runtime.outgoing.EffectRun;
 import io.tenure.runtime.outgoing.Effects;
 import io.tenure.runtime.outgoing.Invocations;
-import io.tenure.runtime.sql.TypeSql;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -36,7 +35,7 @@ final class UserType implements TypeServices {
   private final Set<String> readOnlyNames;
   private final Exposure exposure;
   private final Fields fields;
-  private final TypeSql sql;
+  private final SqlEngine.Databases sql;
   private final Invocations invocations;
   private final Effects effects;
   private final InstanceLife instanceLife;
@@ -57,7 +56,7 @@ final class UserType implements TypeServices {
     this.type = type;
     this.constructor = constructorOf(type);
     this.fields = new Fields(type);
-    this.sql = new TypeSql(type);
+    this.sql = SqlEngine.INSTALLED.map(engine -> engine.databasesOf(type)).orElse(null);
     this.effects = new Effects(name, type.getClassLoader(), environment);
     for (Method method : Signatures.callableMethods(type)) {
       methods.put(method.getName(), new UserMethod(name, type, method));
@@ -178,7 +177,7 @@ final class UserType implements TypeServices {
   }
 
   @Override
-  public TypeSql sql() {
+  public SqlEngine.Databases sql() {
     return sql;
   }
 

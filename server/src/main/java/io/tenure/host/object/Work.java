@@ -20,9 +20,8 @@ import io.tenure.payload.YjsCalls;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.SqlEngine;
 import io.tenure.runtime.alarms.AlarmTable;
-import io.tenure.runtime.sql.OperatorQuery;
-import io.tenure.runtime.sql.Sweep;
 import io.tenure.wire.Call;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Methods;
@@ -380,7 +379,7 @@ public sealed interface Work {
 
     @Override
     public Supplier<Outcome> code(Request request, Activation activation, Turn turn) {
-      return () -> OperatorQuery.run(request.call.getArguments(), turn);
+      return () -> SqlEngine.INSTALLED.orElseThrow().query(request.call.getArguments(), turn);
     }
   }
 
@@ -416,7 +415,7 @@ public sealed interface Work {
         return Work.super.code(request, activation, turn);
       }
       long nowMillis = activation.wallMillis();
-      return () -> Sweep.run(turn, nowMillis);
+      return () -> SqlEngine.INSTALLED.orElseThrow().sweep(turn, nowMillis);
     }
 
     private boolean isSweep() {

@@ -1,8 +1,8 @@
 package io.tenure.runtime.fields;
 
 import com.google.protobuf.ByteString;
+import io.tenure.runtime.SqlEngine;
 import io.tenure.runtime.alarms.AlarmTable;
-import io.tenure.runtime.sql.SqlKeys;
 import io.tenure.runtime.values.ValuePrinter;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -31,7 +31,7 @@ public record StateEntry(String kind, String field, String key, String value) {
 
   private static StateEntry decode(ByteString key, ByteString value) {
     int tag = key.byteAt(0) & 0xff;
-    String ofDatabase = SqlKeys.describe(key, value);
+    String ofDatabase = SqlEngine.INSTALLED.map(sql -> sql.describe(key, value)).orElse(null);
     if (ofDatabase != null) {
       return new StateEntry("sql", "", null, ofDatabase);
     } else if (key.equals(AlarmTable.KEY)) {

@@ -3,9 +3,9 @@ package io.tenure.runtime.openapi;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.runtime.Exposure;
+import io.tenure.runtime.ScriptCode;
 import io.tenure.runtime.binding.Exposures;
 import io.tenure.runtime.loading.Signatures;
-import io.tenure.runtime.script.ScriptBundle;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -40,7 +40,7 @@ public final class OpenApiDocument {
     return of(types, List.of());
   }
 
-  public static String of(SortedMap<String, Class<?>> types, List<ScriptBundle> scripts) {
+  public static String of(SortedMap<String, Class<?>> types, List<ScriptCode> scripts) {
     var builder = new OpenApiDocument();
     types.forEach(builder::addType);
     scripts.forEach(builder::addScript);
@@ -62,7 +62,7 @@ public final class OpenApiDocument {
   }
 
   /** A TypeScript project's build has made the schemas. */
-  private void addScript(ScriptBundle script) {
+  private void addScript(ScriptCode script) {
     JsonNode manifest = script.manifest();
     manifest.path("definitions").forEachEntry(document.withObject("/components/schemas")::set);
     script

@@ -5,6 +5,7 @@ import io.tenure.api.spi.JsonMapping;
 import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.Environment;
 import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.ScriptCode;
 import io.tenure.runtime.shapes.Place;
 import io.tenure.runtime.shapes.ShapeBytes;
 import io.tenure.runtime.sql.TypeSql;
@@ -25,7 +26,7 @@ import tools.jackson.databind.JsonNode;
  * The types of one built TypeScript project. That is a zip file, and so is stored, signed and
  * deployed as a jar is, alone or together with jars. Any thread may use this.
  */
-public final class ScriptBundle {
+public final class ScriptBundle implements ScriptCode {
   private static final String MANIFEST = "META-INF/tenure/objects.json";
   private static final String CODE = "META-INF/tenure/objects.js";
 
@@ -96,12 +97,12 @@ public final class ScriptBundle {
     }
   }
 
-  /** The same code with processes of its own. The file is not read again. */
+  @Override
   public ScriptBundle copyFor(Environment environment) {
     return new ScriptBundle(file, manifest, code, environment);
   }
 
-  /** Names all the types that are deployed with it. This comes before any turn. */
+  @Override
   public void setSiblings(Map<String, Class<?>> javaTypes, Map<String, ObjectType> scriptTypes) {
     // A worker checks what it sends to the types of its own bundle.
     Map<String, ObjectType> others = new HashMap<>(scriptTypes);
@@ -109,26 +110,23 @@ public final class ScriptBundle {
     types.values().forEach(type -> type.setSiblings(javaTypes, scriptTypes.keySet(), others));
   }
 
-  /**
-   * Starts the first worker, which runs the top level of the project's modules.
-   *
-   * @throws ApplicationException if that fails
-   */
+  @Override
   public void start() {
     workers.startFirst();
   }
 
-  /** Ends each process once it is idle. A later turn or effect still gets one. */
+  @Override
   public void retire() {
     workers.retire();
     effects.retire();
   }
 
+  @Override
   public Map<String, ObjectType> types() {
     return Collections.unmodifiableMap(types);
   }
 
-  /** What the build found out: each type's methods, and JSON schemas of their values. */
+  @Override
   public JsonNode manifest() {
     return manifest;
   }

@@ -8,6 +8,7 @@ import io.tenure.runtime.TurnState;
 import io.tenure.runtime.UserObject;
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.fields.GuardedState;
+import io.tenure.runtime.sql.ObjectSql;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -193,5 +194,11 @@ sealed class ScriptObject extends UserObject permits KeptScriptObject {
   @Override
   public String startEffect(Effect effect) {
     throw new UnsupportedOperationException("a script's effects are not Java classes");
+  }
+
+  /** Scripts' statements need more of it than Java's. */
+  @Override
+  public ObjectSql sql() {
+    return (ObjectSql) super.sql();
   }
 }

@@ -2,6 +2,7 @@ package io.tenure.runtime.sql;
 
 import io.tenure.api.Sql;
 import io.tenure.api.SqlException;
+import io.tenure.runtime.SqlEngine;
 import io.tenure.runtime.UserObject;
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.fields.GuardedState;
@@ -12,7 +13,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /** The {@link Sql} of one object. Between turns it holds nothing but the migrations. */
-public final class ObjectSql implements Sql {
+public final class ObjectSql implements SqlEngine.Database {
   /** The statements around the work of {@link #savepoint}. Each finds the innermost of the name. */
   public enum SavepointStep {
     SET("SAVEPOINT tenure_savepoint"),
@@ -34,7 +35,7 @@ public final class ObjectSql implements Sql {
   /** Null unless the running turn has used the database. */
   private SqlTurn turn;
 
-  public ObjectSql(UserObject object, TypeSql type, InstantSource clock) {
+  ObjectSql(UserObject object, TypeSql type, InstantSource clock) {
     this.object = object;
     this.type = type;
     this.clock = clock;
@@ -66,6 +67,7 @@ public final class ObjectSql implements Sql {
   }
 
   /** For an object that is about to be constructed again. */
+  @Override
   public void forgetMigrations() {
     migrations = type.noMigrations;
   }
@@ -163,6 +165,7 @@ public final class ObjectSql implements Sql {
   /**
    * For a turn whose code has returned. A new database is kept only if the turn writes anything.
    */
+  @Override
   public void save(GuardedState state) {
     if (turn != null && (turn.hasWritten() || state.hasWrittenSinceDeletion())) {
       // The deletion is not saved yet, so a commit of their own would meet the old database.
@@ -173,11 +176,13 @@ public final class ObjectSql implements Sql {
     }
   }
 
+  @Override
   public boolean hasWritten() {
     return turn != null && turn.hasWritten();
   }
 
   /** Drops what the turn has not saved. A later statement starts afresh. */
+  @Override
   public void close() {
     if (turn != null) {
       turn.close();

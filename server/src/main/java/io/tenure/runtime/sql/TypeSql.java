@@ -4,12 +4,15 @@ import io.tenure.api.DurableObject;
 import io.tenure.api.Sql;
 import io.tenure.api.spi.ClassFiles;
 import io.tenure.runtime.ApplicationException;
+import io.tenure.runtime.SqlEngine;
+import io.tenure.runtime.UserObject;
 import io.tenure.runtime.loading.BrokenClasses;
+import java.time.InstantSource;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** What the databases of one type share. It goes when the type's classes do. */
-public final class TypeSql {
+public final class TypeSql implements SqlEngine.Databases {
   final Migrations noMigrations = Migrations.none();
 
   private final Map<Class<?>, RowType> rowTypes = new ConcurrentHashMap<>();
@@ -32,6 +35,11 @@ public final class TypeSql {
           codeName + " uses SQL, but " + SqliteLibrary.problem().orElseThrow());
     }
     BrokenClasses.initialiseAllBeside(TypeSql.class);
+  }
+
+  @Override
+  public ObjectSql open(UserObject object, InstantSource clock) {
+    return new ObjectSql(object, this, clock);
   }
 
   static boolean callsSql(Class<?> type) {
