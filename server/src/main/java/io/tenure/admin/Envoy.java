@@ -7,6 +7,7 @@ import io.tenure.cluster.Layout;
 import io.tenure.telemetry.ObjectLog;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
+import io.tenure.wire.Jurisdiction;
 import io.tenure.wire.Leader;
 import io.tenure.wire.LogLines;
 import io.tenure.wire.LogPosition;
@@ -29,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
@@ -171,6 +173,12 @@ public final class Envoy implements ClusterControls, Receiver {
     TransferOrder.Builder transfer =
         TransferOrder.newBuilder().setToShard(to).setShares(ShareTables.bytes(shares));
     return wish(Wish.newBuilder().setFromShard(from).setTransfer(transfer));
+  }
+
+  @Override
+  public CompletableFuture<Outcome> declare(String name, String prefix, List<String> regions) {
+    Jurisdiction.Builder wished = Jurisdiction.newBuilder().setName(name).setPrefix(prefix);
+    return wish(Wish.newBuilder().setJurisdiction(wished.addAllRegions(regions)));
   }
 
   private CompletableFuture<Outcome> wish(Wish.Builder wish) {

@@ -22,6 +22,7 @@ import io.tenure.coordinator.placement.Relief;
 import io.tenure.coordinator.placement.ShardTraffic;
 import io.tenure.coordinator.placement.Staffing;
 import io.tenure.coordinator.placement.StalledMoves;
+import io.tenure.coordinator.purges.Purges;
 import io.tenure.coordinator.shares.SharePlanner;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Formats;
@@ -120,6 +121,7 @@ public final class Planner {
       heirWeights.note(map, census, workforce.layout);
     }
 
+    new Purges(map, workforce.layout, census).advance();
     shares.plan(map, workforce.layout, census, sound, arrivals.areLongOver(census.nowNanos()));
     ClusterMap next = map.build();
     return next.equals(present) ? present : next;

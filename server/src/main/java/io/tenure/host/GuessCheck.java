@@ -8,6 +8,7 @@ import io.tenure.host.object.Request;
 import io.tenure.host.object.WebAccess;
 import io.tenure.host.shard.ShardClient;
 import io.tenure.host.trial.Trials;
+import io.tenure.wire.Jurisdictions;
 import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -64,7 +65,14 @@ final class GuessCheck {
   }
 
   void takeAsNew(Request request) {
-    shared.fence().confirm(request, this::tryOnEmptyState);
+    Jurisdictions jurisdictions = context.layout().jurisdictions();
+    String within = jurisdictions.of(request.call.getObject());
+    // Only here does a call run without a shard's lease, so no shard can keep it inside.
+    if (jurisdictions.allows(within, context.self().getRegion())) {
+      shared.fence().confirm(request, this::tryOnEmptyState);
+    } else {
+      request.reply(Status.NOT_HERE);
+    }
   }
 
   private void tryOnEmptyState(Request request) {

@@ -4,6 +4,7 @@ import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.tenure.cluster.Layout;
+import io.tenure.cluster.Pool;
 import io.tenure.coordinator.membership.Workforce;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
@@ -63,9 +64,10 @@ public final class Refuges {
   public void name(ClusterMap.Builder map) {
     map.getGroupsBuilderList().stream()
         .filter(group -> group.getKind() == Group.Kind.SHARD)
-        .collect(groupingBy(Group.Builder::getHome))
+        .collect(groupingBy(Pool::of))
         .forEach(
-            (home, shards) -> {
+            (pool, shards) -> {
+              String home = pool.home();
               if (shards.size() == 1 || isOnlyForStorage(home)) {
                 shards.forEach(Group.Builder::clearRefuge);
               } else if (cores.containsKey(home) || !hasStores(home)) {
