@@ -19,6 +19,7 @@
     <module>api</module>
     <module>examples/quillroom</module>
     <module>examples/mill</module>
+    <module>server/modules</module>
     <module>server</module>
     <module>clients/java</module>
     <module>junit</module>
@@ -39,6 +40,9 @@
     <!-- The same sources give the same jars, so a rebuild alone does not rename a new project's artifacts. -->
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <build.folder>target</build.folder>
+    <server.test.jvms>1</server.test.jvms>
+    <caffeine.version>3.3.1</caffeine.version>
+    <micrometer.version>1.18.0</micrometer.version>
     <protobuf.version>3.25.5</protobuf.version>
     <slf4j.version>2.0.20</slf4j.version>
   </properties>
@@ -150,6 +154,15 @@
               </manifest>
             </archive>
           </configuration>
+          <executions>
+            <!-- Only the server's modules have a jar of their tests' classes. -->
+            <execution>
+              <id>fixtures</id>
+              <configuration>
+                <skip>true</skip>
+              </configuration>
+            </execution>
+          </executions>
         </plugin>
         <plugin>
           <artifactId>maven-dependency-plugin</artifactId>

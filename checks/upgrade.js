@@ -21,8 +21,8 @@ const { store, requireOldEvents } = require('./upgrade/stored');
 
 const [oldTree, way] = process.argv.slice(2), SHOPS = 6, FLOOD = 100, label = { text: 'é😀', weight: 1.5, tags: [null, true] };
 const oldTreeHas = file => fs.existsSync(`${oldTree}/${file}`), hasSavedWork = oldTreeHas('api/src/main/java/io/tenure/api/Alarm.java');
-const hasCallLogs = oldTreeHas('server/src/main/java/io/tenure/host/calls/CallLogs.java');
-const hasAtomicCalls = oldTreeHas('server/src/main/java/io/tenure/host/calls/Participant.java');
+const hasCallLogs = oldTreeHas('server/modules') || oldTreeHas('server/src/main/java/io/tenure/host/calls/CallLogs.java');
+const hasAtomicCalls = oldTreeHas('server/modules') || oldTreeHas('server/src/main/java/io/tenure/host/calls/Participant.java');
 const flags = build => ['--partitions', '1', '--checkpoint-bytes', '8192', ...hasSavedWork ? ['--config', `build=${build}`] : []];
 // Half-done turns keep it waiting for up to 100 s at each of three gates.
 const LIMIT_S = 600;

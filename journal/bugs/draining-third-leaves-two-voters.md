@@ -21,7 +21,7 @@ The drain then waits for another store, as it does among three voters. `testing/
 A tester found that. It asked that the member be not stuck. But no leader sends entries to a replica that is leaving and has no vote, so it reports that it is stuck after 15 s. The third in the first test never said so.
 
 A report now tells a replica that has stopped, or keeps stopping, from one that only waits (`ReplicaTrouble.is_failing`). The coordinator remembers that for an hour, since a replica on a full disk looks well again once it has nothing to write.
-The seats go back only as fast as other repairs go. A seat does not move on again until another store can take it, or the move back has [stalled](../../server/src/main/java/io/tenure/coordinator/placement/StalledMoves.java) for 10 minutes.
+The seats go back only as fast as other repairs go. A seat does not move on again until another store can take it, or the move back has [stalled](../../server/modules/coordinator/src/main/java/io/tenure/coordinator/placement/StalledMoves.java) for 10 minutes.
 
 ## Cost
 

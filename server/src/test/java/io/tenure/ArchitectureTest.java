@@ -2,63 +2,24 @@ package io.tenure;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Which package may know of which. Roles meet only through the messages in {@code wire}. */
+/** The rules of the server's structure that its modules' poms cannot express. */
 class ArchitectureTest {
-  private static final JavaClasses SERVER = new ClassFileImporter().importPath("target/classes");
-
-  /** Only {@code node}, which wires the rest together, may use anything. */
-  private static final Map<String, String> MAY_USE =
-      Map.ofEntries(
-          Map.entry("api.spi", ""),
-          Map.entry("wire", ""),
-          Map.entry("legacy", "wire"),
-          Map.entry("payload", ""),
-          Map.entry("loop", ""),
-          Map.entry("stalls", "loop"),
-          Map.entry("kv", ""),
-          Map.entry("security", "wire kv api.spi"),
-          Map.entry("dev", "admin security wire code code.command code.local"),
-          Map.entry("net", "wire loop flow security"),
-          Map.entry("group", "wire loop kv"),
-          Map.entry("telemetry", "wire"),
-          Map.entry("cluster", "wire loop telemetry"),
-          Map.entry("flow", "wire cluster"),
-          Map.entry(
-              "runtime", "api api.spi loop flow payload telemetry runtime.sandbox runtime.alarms"),
-          Map.entry("runtime.alarms", "runtime"),
-          Map.entry("runtime.sandbox", "api runtime"),
-          Map.entry("raft", "wire loop flow kv group"),
-          Map.entry("store.export", "wire loop kv group"),
-          Map.entry("store.trial", "wire loop kv group"),
-          Map.entry("store.directory", "wire loop kv group store.export store.trial"),
-          Map.entry("store.shard", "wire loop kv group store.export store.trial legacy"),
-          Map.entry("coordinator", "wire loop kv group cluster"),
-          Map.entry(
-              "host",
-              "wire loop cluster flow payload runtime runtime.alarms api api.spi telemetry legacy"),
-          Map.entry("gateway", "wire loop cluster flow"),
-          Map.entry("edge", "wire loop cluster flow gateway telemetry"),
-          Map.entry("admin", "wire loop cluster security runtime telemetry api.spi"),
-          Map.entry("code", "wire loop cluster host runtime security"),
-          Map.entry("code.local", "wire code host runtime"),
-          Map.entry("code.command", "wire admin code code.local runtime security yjs"),
-          Map.entry("backup", "wire cluster admin security store.shard runtime.alarms legacy"),
-          Map.entry("yjs", "api api.spi runtime runtime.sandbox wire"),
-          Map.entry("edge.metering", "flow net loop"),
-          Map.entry("edge.yjs", "yjs edge edge.http edge.metering wire payload"),
-          Map.entry(
-              "edge.http",
-              "yjs code edge edge.metering flow net loop admin security wire payload telemetry api.spi"));
+  private static final JavaClasses SERVER = new ClassFileImporter().importPaths(foldersOfClasses());
 
   private static final String[] PROTOCOL_LOGIC = {
     "io.tenure.group",
@@ -80,19 +41,29 @@ class ArchitectureTest {
     "io.tenure.edge.routing"
   };
 
-  @Test
-  void everyDependency_isOneThatIsListed() {
-    for (JavaClass source : SERVER) {
-      String from = partOf(source);
-      if (!from.equals("node")) {
-        assertThat(MAY_USE).containsKey(from);
-        assertThat(source.getDirectDependenciesFromSelf())
-            .filteredOn(use -> use.getTargetClass().getPackageName().startsWith("io.tenure."))
-            .map(use -> partOf(use.getTargetClass()))
-            .as("what %s uses", source.getName())
-            .isSubsetOf(List.of((from + " " + MAY_USE.get(from)).split(" ", -1)));
-      }
-    }
+  /** Each pair shares a module, or its second lies beneath a module that the first must use. */
+  @ParameterizedTest
+  @CsvSource({
+    "wire,            io.tenure.[loop|flow|payload|stalls|telemetry]..",
+    "loop,            io.tenure.[wire|flow|payload|stalls|telemetry]..",
+    "kv,              io.tenure.[wire|loop|group]..",
+    "store.shard..,   io.tenure.store.directory..",
+    "store.directory, io.tenure.store.shard..",
+    "runtime..,       io.tenure.wire..",
+    "code,            io.tenure.[net|code.local|yjs]..",
+    "admin,           io.tenure.[net|host|store|kv|backup|dev]..",
+    "backup..,        io.tenure.[net|host|dev]..",
+    "dev,             io.tenure.[net|host|store|kv|cluster]..",
+    "edge.http,       io.tenure.[runtime|dev|edge.yjs].."
+  })
+  void aPackageCouldReachAnother_itDoesNot(String user, String used) {
+    noClasses()
+        .that()
+        .resideInAPackage("io.tenure." + user)
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(used)
+        .check(SERVER);
   }
 
   @Test
@@ -152,9 +123,14 @@ class ArchitectureTest {
         .check(SERVER);
   }
 
-  /** A subpackage counts as part of its parent, unless it is listed by itself. */
-  private static String partOf(JavaClass type) {
-    String name = type.getPackageName().substring("io.tenure.".length());
-    return MAY_USE.containsKey(name) ? name : name.split("\\.", -1)[0];
+  private static List<Path> foldersOfClasses() {
+    try (Stream<Path> modules = Files.list(Path.of("modules"))) {
+      return Stream.concat(Stream.of(Path.of(".")), modules)
+          .map(module -> module.resolve("target/classes"))
+          .filter(Files::isDirectory)
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -20,7 +20,7 @@ import javax.tools.ToolProvider;
  * @param edits each is three strings: a file, text that occurs once in it, and what replaces that
  */
 public record SourceEdits(String name, List<String> edits) {
-  public static final String SOURCES = "server/src/main/java/io/tenure";
+  private static final String SOURCES = "src/main/java/io/tenure";
 
   /** Compiles the changed files against the server's class path, into a new folder in scratch. */
   public Path compile(Path repository, String classPath, Path scratch) {
@@ -28,7 +28,7 @@ public record SourceEdits(String name, List<String> edits) {
       Path folder = Files.createDirectories(scratch.resolve(name));
       Set<String> sources = new LinkedHashSet<>();
       for (int i = 0; i < edits.size(); i += 3) {
-        Path original = repository.resolve(SOURCES).resolve(edits.get(i));
+        Path original = find(repository.resolve("server"), edits.get(i));
         Path copy = folder.resolve(original.getFileName());
         String source = Files.readString(sources.add(copy.toString()) ? original : copy);
         if (source.split(Pattern.quote(edits.get(i + 1)), -1).length != 2) {
@@ -43,6 +43,16 @@ public record SourceEdits(String name, List<String> edits) {
       return folder;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private Path find(Path server, String file) throws IOException {
+    try (Stream<Path> modules = Files.list(server.resolve("modules"))) {
+      return Stream.concat(Stream.of(server), modules)
+          .map(module -> module.resolve(SOURCES).resolve(file))
+          .filter(Files::exists)
+          .findFirst()
+          .orElseThrow(() -> new IllegalStateException(name + " finds no module with " + file));
     }
   }
 

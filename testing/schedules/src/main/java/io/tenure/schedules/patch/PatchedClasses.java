@@ -5,18 +5,19 @@ import static java.lang.constant.ConstantDescs.CD_Object;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.Ticker;
-import io.tenure.node.Main;
 import io.tenure.schedules.jvm.Scheduler;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver.ClassHierarchyInfo;
 import java.lang.classfile.ClassModel;
 import java.net.URI;
+import java.net.URL;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -28,9 +29,15 @@ public final class PatchedClasses {
           "java/util/concurrent/.*|java/lang/(Virtual)?Thread.*|java/util/ImmutableCollections.*"
               + "|.*Random.*");
 
-  /** One class of each jar that holds code which reads a clock or is patched otherwise. */
+  /** The address of a jar of the server or of its modules, or of their folder within a build. */
+  private static final Pattern SERVER_CODE =
+      Pattern.compile(
+          "(?:jar:)?(file:.*(?:/tenure-server[^/]*[.]jar"
+              + "|/server/(?:modules/[^/]*/)?target/classes))!?/io/tenure");
+
+  /** One class of each other jar that holds code which reads a clock or is patched otherwise. */
   private static final List<Class<?>> LIBRARIES =
-      List.of(Main.class, Channel.class, ByteBuf.class, Ticker.class);
+      List.of(Channel.class, ByteBuf.class, Ticker.class);
 
   /** The copies are run without verification, so their stack maps need no true class hierarchy. */
   private static final ClassFile CLASS_FILES =
@@ -51,12 +58,12 @@ public final class PatchedClasses {
     libraries = folder.resolve("libraries");
     Path javaBase = FileSystems.getFileSystem(URI.create("jrt:/")).getPath("/modules/java.base");
     forEachClass(javaBase, JDK_CLASSES, (name, bytes) -> patch(bytes, jdk.resolve(name)));
-    for (Class<?> library : LIBRARIES) {
-      forEachClassBeside(
+    for (Path library : codeToPatch()) {
+      forEachClassIn(
           library, Pattern.compile(".*"), (name, bytes) -> patch(bytes, libraries.resolve(name)));
     }
-    forEachClassBeside(
-        Scheduler.class,
+    forEachClassIn(
+        sourceOf(Scheduler.class),
         Pattern.compile(Scheduler.class.getPackageName() + ".*"),
         (name, bytes) -> write(jdk.resolve(name), bytes));
     if (!unused.isEmpty()) {
@@ -95,10 +102,24 @@ public final class PatchedClasses {
     void visit(String fileName, byte[] bytes) throws IOException;
   }
 
-  private static void forEachClassBeside(Class<?> example, Pattern names, ClassVisitor visitor)
+  private static List<Path> codeToPatch() throws IOException {
+    List<Path> sources = new ArrayList<>();
+    for (URL url : Collections.list(Scheduler.class.getClassLoader().getResources("io/tenure"))) {
+      var server = SERVER_CODE.matcher(url.toString());
+      if (server.matches()) {
+        sources.add(Path.of(URI.create(server.group(1))));
+      }
+    }
+    LIBRARIES.forEach(example -> sources.add(sourceOf(example)));
+    return sources;
+  }
+
+  private static Path sourceOf(Class<?> type) {
+    return Path.of(URI.create(type.getProtectionDomain().getCodeSource().getLocation().toString()));
+  }
+
+  private static void forEachClassIn(Path source, Pattern names, ClassVisitor visitor)
       throws IOException {
-    Path source =
-        Path.of(URI.create(example.getProtectionDomain().getCodeSource().getLocation().toString()));
     if (Files.isDirectory(source)) {
       forEachClass(source, names, visitor);
     } else {
