@@ -185,6 +185,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Sweeping SQL pages](sweeping-sql-pages.md)
 - [Metrics by method, traces and logs](telemetry.md)
 - [The time that the tests take, and the quick tier](test-suite.md)
+- [The server's modules](modules.md)
 - [The path from a socket to its turn](the-edges-path.md)
 - [The map, and whatever else grew with the square of the cluster](the-map.md)
 - [The seconds after a loss](the-seconds-after-a-loss.md)
