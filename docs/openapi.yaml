@@ -494,6 +494,45 @@ paths:
       responses:
         "200": {description: The shard has none of these shares now.}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/erasures:
+    post:
+      summary: Delete objects for good, and order the purge of all that is left of them
+      description: It is safe to repeat. After an error, some of the objects may be deleted.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [objects]
+              properties:
+                objects: {type: array, minItems: 1, maxItems: 200, items: {type: string}, description: Each as TYPE/NAME.}
+      responses:
+        "200":
+          description: The objects are deleted.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  round: {type: integer, description: The round of their purge.}
+                  unfinished: {type: array, items: {type: string}, description: "Those that keep messages, effects, calls or raw sockets that are under way."}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/erasures/{round}:
+    parameters:
+      - {name: round, in: path, required: true, schema: {type: integer}}
+    get:
+      summary: Say how far a round of purges has got
+      responses:
+        "200":
+          description: Its progress, in sentences.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  waitingFor: {type: [string, "null"], description: Null once the cluster has done all that it can.}
+                  unreached: {type: array, items: {type: string}, description: The places that may still have the data.}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/admin/jurisdictions/{name}:
     parameters:
       - {name: name, in: path, required: true, schema: {type: string}}

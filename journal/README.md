@@ -114,6 +114,8 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Merging a table's files](merging-tables.md)
 - [Moving objects between shards](moving-objects.md)
 - [Moving shares between shards](moving-shares.md)
+- [Jurisdictions](jurisdictions.md)
+- [Erasure](erasure.md)
 - [Named independent calls](named-calls.md)
 - [The new data path: layouts, buffers and threads](new-data-path.md)
 - [The first write to a new name](new-names.md)

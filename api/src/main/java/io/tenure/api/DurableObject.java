@@ -132,9 +132,9 @@ public abstract class DurableObject {
   }
 
   /**
-   * Drops the kept events of earlier turns, so that no subscriber can have them replayed. Call it when
-   * you delete data that those events quote. A socket that still lacks one gets a {@code reset}.
-   * Event numbers go on. Like a write, this counts only if the turn returns.
+   * Drops the kept events of earlier turns, so that no subscriber can have them replayed. Call it
+   * when you delete data that those events quote. A socket that still lacks one gets a {@code
+   * reset}. Event numbers go on. Like a write, this counts only if the turn returns.
    */
   protected final void dropEvents() {
     context.dropEvents();

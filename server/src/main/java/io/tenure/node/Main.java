@@ -1,9 +1,9 @@
 package io.tenure.node;
 
-import io.tenure.admin.EraseCommand;
 import io.tenure.admin.ClusterIdCommand;
 import io.tenure.admin.DeadLettersCommand;
 import io.tenure.admin.DrainCommand;
+import io.tenure.admin.EraseCommand;
 import io.tenure.admin.InitCommand;
 import io.tenure.admin.JurisdictionCommand;
 import io.tenure.admin.LogsCommand;

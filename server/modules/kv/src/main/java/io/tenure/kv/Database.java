@@ -262,18 +262,17 @@ final class Database implements AutoCloseable {
   }
 
   /**
-   * Merges each family's files, which drops their dead rows. Returns false if another merge is in
-   * the way.
+   * Merges the files of each of the {@link ExpiringFamilies}, which drops their dead rows. Returns
+   * false if the database is closing.
    */
-  boolean tryToRewriteAll() {
+  boolean tryToMergeExpiring() {
     List<Family> families;
     synchronized (expiring) {
       frozenViews.incrementAndGet();
       families = expiring.newestFirst();
     }
     try {
-      return runs().tryToMergeAll()
-          && families.stream().allMatch(it -> StoredRuns.tryToMergeAllOf(db, it.handle));
+      return families.stream().allMatch(it -> StoredRuns.tryToMergeAllOf(db, it.handle));
     } finally {
       frozenViews.decrementAndGet();
     }

@@ -72,16 +72,18 @@ final class StoredRuns {
     }
   }
 
-  /** The same for all the files of one of the {@link ExpiringFamilies}, which stay in level 0. */
+  /** The same for all the files of one of the {@link ExpiringFamilies}. */
   static boolean tryToMergeAllOf(RocksDB db, ColumnFamilyHandle family) {
-    List<String> files =
-        db.getColumnFamilyMetaData(family).levels().stream()
-            .flatMap(level -> level.files().stream())
-            .map(SstFileMetaData::fileName)
-            .toList();
+    List<String> files = new ArrayList<>();
+    // A sorted run that overlaps no other file lies in the last level, and no merge may go up.
+    int deepest = 0;
+    for (LevelMetaData level : db.getColumnFamilyMetaData(family).levels()) {
+      level.files().forEach(file -> files.add(file.fileName()));
+      deepest = level.files().isEmpty() ? deepest : level.level();
+    }
     try (var options = new CompactionOptions()) {
       options.setCompression(Rocks.COMPRESSION);
-      return files.isEmpty() || tryToMerge(db, family, files, 0, options);
+      return files.isEmpty() || tryToMerge(db, family, files, deepest, options);
     }
   }
 

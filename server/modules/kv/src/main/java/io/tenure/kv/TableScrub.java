@@ -23,6 +23,7 @@ public final class TableScrub {
   /** Null until the rows are in files. */
   private Set<String> oldFiles;
 
+  private boolean hasMergedLasting;
   private boolean isRewritten;
   private long rewritingNanos;
 
@@ -56,9 +57,12 @@ public final class TableScrub {
     }
     long begunNanos = System.nanoTime();
     try {
-      // A merge that has ended since may have kept dead rows.
-      oldFiles.addAll(filesWithKeys());
-      if (!database.tryToRewriteAll()) {
+      if (!hasMergedLasting) {
+        // A merge that has ended since may have kept dead rows, and one that runs is in the way.
+        oldFiles.addAll(filesWithKeys());
+        hasMergedLasting = database.runs().tryToMergeAll();
+      }
+      if (!hasMergedLasting || !database.tryToMergeExpiring()) {
         return false;
       }
       filesWithKeys().stream().filter(it -> it.startsWith(MANIFEST)).forEach(oldFiles::add);

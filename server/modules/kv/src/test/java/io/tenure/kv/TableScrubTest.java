@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The marked text is random, so that no compression can hide it. */
-@Timeout(60)
+@Timeout(20)
 class TableScrubTest {
   private final String dead = UUID.randomUUID().toString();
   private final String live = UUID.randomUUID().toString();
@@ -92,6 +92,26 @@ class TableScrubTest {
       finish(scrub);
       assertThat(filesWith(dead)).isEmpty();
     }
+  }
+
+  /** So many rows at once become a sorted run, which RocksDB puts into its last level. */
+  @Test
+  void expiredRowsLieInSeveralLevels_theyAreGoneToo() throws Exception {
+    for (int write = 0; write < 3; write++) {
+      for (int row = 0; row < 20_000; row++) {
+        table.putExpiring(bytes("r%d-%05d".formatted(write, row)), bytes(write == 0 ? dead : live));
+      }
+      commit();
+      table.flushWithBuffers();
+    }
+    table.deleteRange(bytes("r0"), bytes("r1"));
+    commit();
+    assertThat(filesWith(dead)).isNotEmpty();
+
+    finish(table.beginScrub());
+
+    assertThat(filesWith(dead)).isEmpty();
+    assertThat(table.get(bytes("r2-00007"))).isEqualTo(bytes(live));
   }
 
   private void commit() {

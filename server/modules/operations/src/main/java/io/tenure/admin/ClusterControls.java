@@ -1,10 +1,10 @@
 package io.tenure.admin;
 
-import java.util.OptionalLong;
-import java.util.Optional;
 import io.tenure.wire.LogPosition;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** What any node tells of the whole cluster, and lets be done to it. Any thread may call it. */
@@ -48,8 +48,8 @@ public interface ClusterControls {
   CompletableFuture<Outcome> declare(String jurisdiction, String prefix, List<String> regions);
 
   /**
-   * Has all that is left of these erased objects removed. Gives the round in which that will be done,
-   * or nothing if the coordinator has not taken them in time.
+   * Has all that is left of these erased objects removed. Gives the round in which that will be
+   * done, or nothing if the coordinator has not taken them in time.
    */
   CompletableFuture<OptionalLong> purge(List<String> objects);
 

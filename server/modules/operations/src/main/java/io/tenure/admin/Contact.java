@@ -155,16 +155,22 @@ final class Contact {
     }
   }
 
-  /** For a request that is safe to repeat. A failover, or a coordinator that is busy, is waited for. */
-  String sendUntilAnswered(String verb, String path, byte[] body) throws Failure, InterruptedException {
+  /**
+   * For a request that is safe to repeat. A failover, or a coordinator that is busy, is waited for.
+   */
+  String sendUntilAnswered(String verb, String path, byte[] body)
+      throws Failure, InterruptedException {
     long begunNanos = System.nanoTime();
     for (; ; Thread.sleep(PAUSE)) {
       try {
         return send(verb, path, body);
       } catch (Failure e) {
         // A wrong address fails at once.
-        boolean wasNeverThere = e.status == Failure.NO_ANSWER && System.nanoTime() - begunNanos < PAUSE.toNanos();
-        if (!e.isPassing() || wasNeverThere || System.nanoTime() - begunNanos > PATIENCE.toNanos()) {
+        boolean wasNeverThere =
+            e.status == Failure.NO_ANSWER && System.nanoTime() - begunNanos < PAUSE.toNanos();
+        if (!e.isPassing()
+            || wasNeverThere
+            || System.nanoTime() - begunNanos > PATIENCE.toNanos()) {
           throw e;
         }
       }

@@ -1,8 +1,5 @@
 package io.tenure.admin;
 
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.OptionalLong;
-import io.tenure.wire.Purge;
 import com.google.protobuf.Message;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.GroupClient;
@@ -17,6 +14,7 @@ import io.tenure.wire.LogPosition;
 import io.tenure.wire.LogWanted;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Overview;
+import io.tenure.wire.Purge;
 import io.tenure.wire.Question;
 import io.tenure.wire.ReadLag;
 import io.tenure.wire.Receiver;
@@ -36,8 +34,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 
@@ -186,9 +186,11 @@ public final class Envoy implements ClusterControls, Receiver {
 
   @Override
   public CompletableFuture<OptionalLong> purge(List<String> objects) {
-    Purge.Builder purge = Purge.newBuilder().setId(ThreadLocalRandom.current().nextLong()).addAllObjects(objects);
+    Purge.Builder purge =
+        Purge.newBuilder().setId(ThreadLocalRandom.current().nextLong()).addAllObjects(objects);
     return ask(Question.newBuilder().setWish(Wish.newBuilder().setPurge(purge)))
-        .thenApply(answer -> answer.stream().mapToLong(it -> it.getWish().getPurgeRound()).findFirst());
+        .thenApply(
+            answer -> answer.stream().mapToLong(it -> it.getWish().getPurgeRound()).findFirst());
   }
 
   @Override

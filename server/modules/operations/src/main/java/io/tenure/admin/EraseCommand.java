@@ -1,20 +1,21 @@
 package io.tenure.admin;
 
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.JsonNode;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Command;
-import java.util.concurrent.Callable;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Optional;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
 /** The command line of {@code ./tenure erase}. */
 @Command(
     name = "erase",
@@ -37,12 +38,18 @@ public final class EraseCommand implements Callable<Integer> {
   @Parameters(paramLabel = "TYPE/NAME", description = "The objects.")
   List<String> named = new ArrayList<>();
 
-  @Option(names = "--from", paramLabel = "FILE", description = "A file with a further object on each line.")
+  @Option(
+      names = "--from",
+      paramLabel = "FILE",
+      description = "A file with a further object on each line.")
   Path file;
 
-  // Saves waiting for the stores. Off so that an exit code of 0 means that the data is gone. Give it
+  // Saves waiting for the stores. Off so that an exit code of 0 means that the data is gone. Give
+  // it
   // in a script that erases often. The wait is timed in journal/erasure.md.
-  @Option(names = "--no-wait", description = "Returns once the objects are deleted. The rest goes on by itself.")
+  @Option(
+      names = "--no-wait",
+      description = "Returns once the objects are deleted. The rest goes on by itself.")
   boolean noWait;
 
   @Mixin private Contact contact;
@@ -86,7 +93,9 @@ public final class EraseCommand implements Callable<Integer> {
     }
     Optional<String> mistake = all.stream().filter(it -> !it.matches("(?s)[^/]+/.+")).findFirst();
     if (all.isEmpty() || mistake.isPresent()) {
-      throw new Contact.Failure("name each object as TYPE/NAME" + mistake.map(it -> ", and not as '" + it + "'").orElse(""));
+      throw new Contact.Failure(
+          "name each object as TYPE/NAME"
+              + mistake.map(it -> ", and not as '" + it + "'").orElse(""));
     }
     return all.stream().distinct().toList();
   }
@@ -97,7 +106,8 @@ public final class EraseCommand implements Callable<Integer> {
     for (int from = 0; from < objects.size(); from += MOST_PER_REQUEST) {
       List<String> some = objects.subList(from, Math.min(objects.size(), from + MOST_PER_REQUEST));
       byte[] body = JsonMapper.shared().writeValueAsBytes(Map.of("objects", some));
-      JsonNode answer = JsonMapper.shared().readTree(contact.sendUntilAnswered("POST", "erasures", body));
+      JsonNode answer =
+          JsonMapper.shared().readTree(contact.sendUntilAnswered("POST", "erasures", body));
       round = Math.max(round, answer.path("round").asLong());
       answer.path("unfinished").forEach(it -> unfinished.add(it.asString()));
     }

@@ -1,11 +1,12 @@
 package io.tenure.admin;
 
 import java.util.List;
+
 /**
  * How far a round of erasures has got.
  *
- * @param waitingFor what the cluster is still doing, as a sentence; or null once it has done all that
- *     it can
+ * @param waitingFor what the cluster is still doing, as a sentence; or null once it has done all
+ *     that it can
  * @param unreached the places that may still have the objects' data, each as a sentence
  */
 public record ErasureStatus(String waitingFor, List<String> unreached) {}

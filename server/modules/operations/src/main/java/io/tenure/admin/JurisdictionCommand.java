@@ -80,7 +80,9 @@ public final class JurisdictionCommand {
     private void awaitHolding() throws Contact.Failure, InterruptedException {
       for (String said = ""; ; Thread.sleep(POLL)) {
         Optional<JurisdictionStatus> found =
-            Contact.parse(wish.contact.sendUntilAnswered("GET", "status", new byte[0])).jurisdictions().stream()
+            Contact.parse(wish.contact.sendUntilAnswered("GET", "status", new byte[0]))
+                .jurisdictions()
+                .stream()
                 .filter(it -> it.name().equals(wish.name))
                 .findFirst();
         if (found.isPresent() && !found.get().sentence().equals(said)) {

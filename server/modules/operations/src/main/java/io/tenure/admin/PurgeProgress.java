@@ -76,7 +76,8 @@ final class PurgeProgress {
     List<String> silent = stores.stream().filter(this::isSilent).toList();
     List<String> busy =
         stores.stream().filter(it -> !isSilent(it) && scrubsOf(it).getRound() < round).toList();
-    List<String> keeping = stores.stream().filter(it -> scrubsOf(it).getSetAsideCount() > 0).toList();
+    List<String> keeping =
+        stores.stream().filter(it -> scrubsOf(it).getSetAsideCount() > 0).toList();
     return new ErasureStatus(
         waitOfShards(round)
             .or(() -> sentence("Stores that are still rewriting their files: %s.", busy))
@@ -85,7 +86,8 @@ final class PurgeProgress {
                 sentence(
                     "Silent stores may have old copies until they are back: %s. If one is gone for good, remove it and wipe its disk.",
                     silent),
-                sentence("Stores have set folders aside, which ./tenure status names: %s.", keeping))
+                sentence(
+                    "Stores have set folders aside, which ./tenure status names: %s.", keeping))
             .flatMap(Optional::stream)
             .toList());
   }

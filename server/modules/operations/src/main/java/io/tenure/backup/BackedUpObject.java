@@ -1,6 +1,5 @@
 package io.tenure.backup;
 
-import io.tenure.wire.RestoreHead;
 import com.google.protobuf.ByteString;
 import io.tenure.legacy.OldCommits;
 import io.tenure.store.shard.MovedObjects;
@@ -11,6 +10,7 @@ import io.tenure.wire.KeyRange;
 import io.tenure.wire.Lease;
 import io.tenure.wire.ObjectPiece;
 import io.tenure.wire.PreparedCommit;
+import io.tenure.wire.RestoreHead;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.TransactionId;
 import java.io.BufferedInputStream;

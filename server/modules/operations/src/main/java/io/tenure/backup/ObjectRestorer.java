@@ -60,7 +60,12 @@ record ObjectRestorer(
       } else if (pieces > RestorePieces.MOST) {
         throw new BackupException("the object is too large to be restored by itself");
       }
-      upload(files, request.setPieces(pieces).setLastEvent(object.lastEvent()).setErasures(object.erasures()));
+      upload(
+          files,
+          request
+              .setPieces(pieces)
+              .setLastEvent(object.lastEvent())
+              .setErasures(object.erasures()));
     }
     progress.accept("Restored %s as of %s.".formatted(target.object(), backup.manifest.takenAt()));
   }

@@ -332,7 +332,8 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
   @Override
   public void dropEvents() {
     if (type.isYjsRoom()) {
-      throw new IllegalStateException("a Yjs room's events are its updates, and go only with the room");
+      throw new IllegalStateException(
+          "a Yjs room's events are its updates, and go only with the room");
     }
     state().dropEvents();
   }

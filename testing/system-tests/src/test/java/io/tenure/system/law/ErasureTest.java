@@ -1,33 +1,35 @@
 package io.tenure.system.law;
 
-import io.tenure.testkit.Socket;
-import io.tenure.testkit.Node;
-import io.tenure.testkit.PlantedBug;
-import io.tenure.testkit.Program;
-import io.tenure.testkit.Cluster;
-import io.tenure.testkit.Patience;
+import static io.tenure.system.Quillroom.assertEvent;
+import static io.tenure.system.Quillroom.assertHello;
+import static io.tenure.system.Quillroom.assertJson;
+import static io.tenure.system.Quillroom.textArguments;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.system.Clusters;
+import io.tenure.system.TestJars;
 import io.tenure.testkit.Call;
+import io.tenure.testkit.Client;
+import io.tenure.testkit.Cluster;
 import io.tenure.testkit.Keys;
 import io.tenure.testkit.Name;
-import io.tenure.testkit.Client;
-import org.junit.jupiter.api.TestInstance;
+import io.tenure.testkit.Node;
+import io.tenure.testkit.Patience;
+import io.tenure.testkit.PlantedBug;
+import io.tenure.testkit.Program;
+import io.tenure.testkit.Socket;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import io.tenure.system.TestJars;
-import io.tenure.system.Clusters;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.tenure.system.Quillroom.assertEvent;
-import static io.tenure.system.Quillroom.assertJson;
-import static io.tenure.system.Quillroom.assertHello;
-import static io.tenure.system.Quillroom.textArguments;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.io.IOException;
-import java.time.Duration;
-import java.util.stream.Stream;
-import java.util.Map;
-import java.util.List;
+import org.junit.jupiter.api.TestInstance;
+
 /** Every search covers the whole of the cluster's folder, with its archive and its nodes' logs. */
 @Order(0)
 @TestInstance(TestInstance.Lifecycle.PER_METHOD)
@@ -48,17 +50,25 @@ class ErasureTest {
   ErasureTest() throws IOException {}
 
   private void start(String... options) {
-    cluster = Clusters.start("erasure", Stream.concat(Stream.of(options), Stream.of("--app=" + app, "--app=" + QUILLROOM)).toArray(String[]::new));
+    cluster =
+        Clusters.start(
+            "erasure",
+            Stream.concat(Stream.of(options), Stream.of("--app=" + app, "--app=" + QUILLROOM))
+                .toArray(String[]::new));
     operator = new Operator(folder, edge());
   }
 
   @Test
-  void stateIsOverwrittenAndDeleted_itLeavesEveryIdleStoreInTime_andOneThatWasDownSoonAfterItStarts() {
-    start("--node-option=--erase-within=" + DEADLINE.toSeconds() + "s", "--node-option=--key-window=" + KEY_WINDOW.toSeconds() + "s");
+  void
+      stateIsOverwrittenAndDeleted_itLeavesEveryIdleStoreInTime_andOneThatWasDownSoonAfterItStarts() {
+    start(
+        "--node-option=--erase-within=" + DEADLINE.toSeconds() + "s",
+        "--node-option=--key-window=" + KEY_WINDOW.toSeconds() + "s");
     edge().insist(with(GONE, ann, "admit"));
     edge().insist(with(KEPT, bob, "admit"));
     Node away = cluster.node("c-node-1");
-    Patience.await("the text in a table of " + away).until(() -> found(GONE, away).toString().contains(".sst"));
+    Patience.await("the text in a table of " + away)
+        .until(() -> found(GONE, away).toString().contains(".sst"));
     away.kill();
 
     edge().insist(with(GONE, ann, "forget")).value();
@@ -67,7 +77,9 @@ class ErasureTest {
     assertThat(found(GONE, cluster.node("a-node-1"), cluster.node("b-node-1"))).isEmpty();
     assertThat(found(GONE, away)).isNotEmpty();
     cluster.restartTheDead();
-    Patience.await("the returning store scrubbed").atMost(DEADLINE).until(() -> found(GONE, away), List::isEmpty);
+    Patience.await("the returning store scrubbed")
+        .atMost(DEADLINE)
+        .until(() -> found(GONE, away), List::isEmpty);
     cluster.nodes().forEach(node -> assertThat(found(KEPT, node)).isNotEmpty());
     assertThat(operator.status().get("problems").toString()).doesNotContain("erase-within");
     try (Socket socket = edge().openAfter(ann, 0)) {
@@ -80,7 +92,8 @@ class ErasureTest {
   }
 
   @Test
-  void anObjectIsErasedUnderLoadAndFaults_itsTextIsInNoFile_andNothingBringsItBack() throws IOException {
+  void anObjectIsErasedUnderLoadAndFaults_itsTextIsInNoFile_andNothingBringsItBack()
+      throws IOException {
     start();
     List<Call> admissions = admitAndMove();
     String before = folder.resolve("before").toString();
@@ -94,12 +107,13 @@ class ErasureTest {
       assertThat(Operator.finish(erasing, 0)).contains("Erased from every store");
       assertThat(TextSearch.filesWith(GONE, List.of(cluster.folder()))).isEmpty();
       others.finish();
- others.assertEachAppliedOnce(edge());
+      others.assertEachAppliedOnce(edge());
     }
 
     assertThat(TextSearch.filesWith(KEPT, List.of(cluster.folder()))).isNotEmpty();
     admissions.forEach(call -> assertThat(edge().insist(call).body()).contains("key_expired"));
-    assertThat(operator.run(1, "restore", before, "--object=patient/" + ann.name())).contains("has been erased");
+    assertThat(operator.run(1, "restore", before, "--object=patient/" + ann.name()))
+        .contains("has been erased");
     assertThat(edge().insist(ann.get("whoIsIt")).value().asString()).isEmpty();
     aNewLifeOfTheNameCanBeRestored();
     whatItCannotReachIsNamed();
@@ -116,13 +130,15 @@ class ErasureTest {
 
   /** The first shard keeps the results of the calls, and the second has a dead letter. */
   private List<Call> admitAndMove() {
-    List<Call> admissions = List.of(with(GONE, ann, "admit"), with(GONE, ann, "admit").withKey(Keys.opaque()));
+    List<Call> admissions =
+        List.of(with(GONE, ann, "admit"), with(GONE, ann, "admit").withKey(Keys.opaque()));
     admissions.forEach(call -> assertThat(edge().insist(call).body()).contains(GONE));
     edge().insist(with(KEPT, bob, "admit"));
     Call move = Call.of("POST", ann.adminPath() + "/move").withBody("{\"home\": \"b\"}");
     edge().insist(move.withKey("unused")).value();
     edge().insist(with(GONE, ann, "refer"));
-    Patience.await("the dead letter").until(() -> edge().get(ann.adminPath() + "/dead-letters").body().contains(GONE));
+    Patience.await("the dead letter")
+        .until(() -> edge().get(ann.adminPath() + "/dead-letters").body().contains(GONE));
     return admissions;
   }
 
@@ -133,20 +149,29 @@ class ErasureTest {
     edge().insist(with("a mistake", ann, "admit"));
     operator.run(0, "restore", after, "--object=patient/" + ann.name());
     assertThat(edge().insist(ann.get("whoIsIt")).value().asString()).isEqualTo("second life");
-    assertThat(operator.run(1, "restore", folder.resolve("before").toString(), "--object=patient/" + ann.name())).contains("has been erased");
+    assertThat(
+            operator.run(
+                1,
+                "restore",
+                folder.resolve("before").toString(),
+                "--object=patient/" + ann.name()))
+        .contains("has been erased");
   }
 
   private void whatItCannotReachIsNamed() throws IOException {
-    Path aside = Files.createDirectories(cluster.node("b-node-1").data().resolve("groups/99.damaged"));
+    Path aside =
+        Files.createDirectories(cluster.node("b-node-1").data().resolve("groups/99.damaged"));
     cluster.node("c-node-1").kill();
 
     assertThat(operator.run(1, "erase", "patient/bob"))
-        .contains("could not be reached", "until they are back: c-node-1", "status names: b-node-1");
+        .contains(
+            "could not be reached", "until they are back: c-node-1", "status names: b-node-1");
 
     assertThat(operator.status().get("problems").toString()).contains(aside.toString());
     assertThat(aside).exists();
     cluster.restartTheDead();
-    Patience.await("the returning store scrubbed").until(() -> TextSearch.filesWith(KEPT, List.of(cluster.folder())), List::isEmpty);
+    Patience.await("the returning store scrubbed")
+        .until(() -> TextSearch.filesWith(KEPT, List.of(cluster.folder())), List::isEmpty);
   }
 
   private static Call with(String text, Name patient, String method) {

@@ -1,11 +1,12 @@
 package io.tenure.system.law;
 
-import io.tenure.api.ReadOnly;
-import io.tenure.api.Rejected;
+import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
-import io.tenure.api.Cell;
 import io.tenure.api.DurableObject;
+import io.tenure.api.ReadOnly;
+import io.tenure.api.Rejected;
+
 /** Keeps a text in every kind of state. */
 public final class Patient extends DurableObject {
   public record Note(String text) {}

@@ -1,20 +1,20 @@
 package io.tenure.coordinator.purges;
 
-import java.util.stream.Stream;
-import java.util.TreeMap;
-import java.util.Map;
-import io.tenure.wire.Purge;
 import io.tenure.cluster.Layout;
 import io.tenure.coordinator.membership.JurisdictionRules;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Jurisdiction;
+import io.tenure.wire.Purge;
 import io.tenure.wire.Wish;
 import io.tenure.wire.WishAnswer;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
- * Operators' requests for jurisdictions and purges. The asker repeats one until the map shows it, so it is
- * kept only in memory, and only until the next plan.
+ * Operators' requests for jurisdictions and purges. The asker repeats one until the map shows it,
+ * so it is kept only in memory, and only until the next plan.
  */
 public final class PurgeWishes {
   /** Every node has the map, so further purges wait while it has so many bytes of them. */
@@ -75,7 +75,11 @@ public final class PurgeWishes {
       ClusterMap.Builder next = map.toBuilder();
       purges.values().stream()
           .filter(it -> grantedIn(present, it.getId()).isEmpty())
-          .forEach(it -> Purges.add(next, Purge.newBuilder().setId(it.getId()).addAllObjects(it.getObjectsList())));
+          .forEach(
+              it ->
+                  Purges.add(
+                      next,
+                      Purge.newBuilder().setId(it.getId()).addAllObjects(it.getObjectsList())));
       map = next.build();
     }
     forget();

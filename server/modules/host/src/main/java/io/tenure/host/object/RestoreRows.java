@@ -75,7 +75,9 @@ record RestoreRows(Turn turn) {
       return Replies.error(
           Status.BAD_REQUEST, "this command is older than the cluster. Use the nodes' release");
     } else if (request.getNumber() != 0 && request.getErasures() < head().getErasures()) {
-      return Replies.error(Status.BAD_REQUEST, "the object has been erased since then, so that state cannot come back");
+      return Replies.error(
+          Status.BAD_REQUEST,
+          "the object has been erased since then, so that state cannot come back");
     }
     if (request.getNumber() == head().getNumber() + 1) {
       discardUpload();

@@ -1,9 +1,10 @@
 package io.tenure.host.object;
 
+import com.google.protobuf.ByteString;
 import io.tenure.runtime.TurnState;
 import io.tenure.wire.StateKeys;
-import com.google.protobuf.ByteString;
 import java.util.List;
+
 /**
  * The rows that outlive a deletion and may quote the object's data. Another object or a socket is
  * still owed something for each, so an erasure leaves them to go by themselves.

@@ -1,11 +1,11 @@
 package io.tenure.host.object;
 
-import io.tenure.host.outbox.DeadLetterRows;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.alarms.StepAlarms;
 import io.tenure.host.idempotency.UsualSpelling;
+import io.tenure.host.outbox.DeadLetterRows;
 import io.tenure.host.outbox.DeadLetterWork;
 import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.host.outbox.OutboxDispatcher;
@@ -346,7 +346,8 @@ public sealed interface Work {
       var _ = new Delete().prepare(request, activation, turn);
       new DeadLetterRows(turn).removeAll();
       new RestoreRows(turn).noteErasure();
-      return new Start.End(new Outcome.Returned(ByteString.copyFromUtf8("{\"unfinished\":" + isUnfinished + "}")));
+      return new Start.End(
+          new Outcome.Returned(ByteString.copyFromUtf8("{\"unfinished\":" + isUnfinished + "}")));
     }
   }
 

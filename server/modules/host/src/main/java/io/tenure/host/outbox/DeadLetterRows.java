@@ -92,7 +92,8 @@ public record DeadLetterRows(TurnState state) {
     DeadLetterHead head = head();
     if (head.getLetters() > 0) {
       state.clear(keyOf(0), keyOf(head.getLastNumber() + 1));
-      putHead(head.toBuilder().clearLetters().clearBytes().setGoneThroughNumber(head.getLastNumber()));
+      putHead(
+          head.toBuilder().clearLetters().clearBytes().setGoneThroughNumber(head.getLastNumber()));
     }
   }
 

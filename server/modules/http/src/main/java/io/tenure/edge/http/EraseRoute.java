@@ -1,24 +1,26 @@
 package io.tenure.edge.http;
 
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.JsonNode;
-import io.tenure.edge.Invocation;
-import io.tenure.edge.Code;
-import io.tenure.edge.Result;
-import io.tenure.edge.Lane;
-import io.tenure.admin.EraseCommand;
-import io.tenure.admin.ClusterControls;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import java.util.LinkedHashSet;
+
 import com.google.protobuf.ByteString;
+import io.tenure.admin.ClusterControls;
+import io.tenure.admin.EraseCommand;
+import io.tenure.edge.Code;
+import io.tenure.edge.Invocation;
+import io.tenure.edge.Lane;
+import io.tenure.edge.Result;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
-import java.util.LinkedHashMap;
-import java.util.Set;
-import java.util.Map;
-import java.util.List;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
 /** {@code POST /v1/admin/erasures}, and {@code GET /v1/admin/erasures/{round}}. */
 record EraseRoute(ClusterControls cluster, HttpConnection client) {
   private static final String PATH = "/v1/admin/erasures";
@@ -35,10 +37,17 @@ record EraseRoute(ClusterControls cluster, HttpConnection client) {
   CompletableFuture<EncodedResponse> status(String path) {
     return cluster
         .erasure(Long.parseLong(path.substring(PATH.length() + 1)))
-        .thenApply(status -> status.map(Responses::json).orElseGet(() -> late("no coordinator answered in time")));
+        .thenApply(
+            status ->
+                status
+                    .map(Responses::json)
+                    .orElseGet(() -> late("no coordinator answered in time")));
   }
 
-  /** No purge is ordered unless every object has been erased, since it would take a living one's history. */
+  /**
+   * No purge is ordered unless every object has been erased, since it would take a living one's
+   * history.
+   */
   CompletableFuture<EncodedResponse> erase(Lane edge, ByteString body) throws Refusal {
     Map<String, CompletableFuture<Result>> results = new LinkedHashMap<>();
     for (String object : objectsIn(body)) {
@@ -53,7 +62,10 @@ record EraseRoute(ClusterControls cluster, HttpConnection client) {
                     .map(CompletableFuture::join)
                     .filter(it -> it.code() != Code.OK)
                     .findFirst()
-                    .map(it -> completedFuture(Responses.of(new Result(it.code(), it.value(), "", 0, true))))
+                    .map(
+                        it ->
+                            completedFuture(
+                                Responses.of(new Result(it.code(), it.value(), "", 0, true))))
                     .orElseGet(() -> purge(results)));
   }
 
@@ -61,7 +73,11 @@ record EraseRoute(ClusterControls cluster, HttpConnection client) {
     List<String> unfinished =
         results.keySet().stream()
             .filter(
-                it -> JsonMapper.shared().readTree(results.get(it).join().value().toStringUtf8()).path("unfinished").asBoolean())
+                it ->
+                    JsonMapper.shared()
+                        .readTree(results.get(it).join().value().toStringUtf8())
+                        .path("unfinished")
+                        .asBoolean())
             .toList();
     return cluster
         .purge(List.copyOf(results.keySet()))
@@ -69,7 +85,8 @@ record EraseRoute(ClusterControls cluster, HttpConnection client) {
             round ->
                 round.isPresent()
                     ? Responses.json(Map.of("round", round.getAsLong(), "unfinished", unfinished))
-                    : late("the objects are deleted, but no coordinator could order their purge yet; ask again"));
+                    : late(
+                        "the objects are deleted, but no coordinator could order their purge yet; ask again"));
   }
 
   private static Set<String> objectsIn(ByteString body) throws Refusal {
@@ -80,7 +97,8 @@ record EraseRoute(ClusterControls cluster, HttpConnection client) {
       throw Refusal.badRequest("the body is not JSON");
     }
     if (!listed.isArray() || listed.isEmpty() || listed.size() > EraseCommand.MOST_PER_REQUEST) {
-      throw Refusal.badRequest("'objects' must list 1 to %d objects".formatted(EraseCommand.MOST_PER_REQUEST));
+      throw Refusal.badRequest(
+          "'objects' must list 1 to %d objects".formatted(EraseCommand.MOST_PER_REQUEST));
     }
     Set<String> objects = new LinkedHashSet<>();
     for (JsonNode each : listed) {
@@ -94,6 +112,7 @@ record EraseRoute(ClusterControls cluster, HttpConnection client) {
   }
 
   private static EncodedResponse late(String why) {
-    return Responses.of(new Result(Code.TIMEOUT, ByteString.copyFromUtf8(why), "", 0, /* mayHaveApplied= */ true));
+    return Responses.of(
+        new Result(Code.TIMEOUT, ByteString.copyFromUtf8(why), "", 0, /* mayHaveApplied= */ true));
   }
 }
