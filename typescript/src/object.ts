@@ -183,9 +183,9 @@ export abstract class DurableObject<Event = unknown> {
   protected closeSocket(socket: string, code: string | number = 1000, reason = ""): void {
     if (typeof code === "string") {
       const { message } = new Rejected(code, reason);
-      this.#turn.tell("closeSocket", socket, code, message.toWellFormed());
+      this.#turn.closeSocket("closeSocket", socket, code, message.toWellFormed());
     } else if (Number.isSafeInteger(code)) {
-      this.#turn.tell("closeRawSocket", socket, code, String(reason).toWellFormed());
+      this.#turn.closeSocket("closeRawSocket", socket, code, String(reason).toWellFormed());
     } else {
       throw refusal("a socket's close code must be a whole number");
     }
@@ -217,7 +217,7 @@ export abstract class DurableObject<Event = unknown> {
 
   /** The ids of the raw sockets that are open. In `onConnect`, that one is among them. */
   protected openSockets(): string[] {
-    return this.#turn.ask("openSockets");
+    return this.#turn.openSockets();
   }
 
   /** Saves up to 16 KiB of JSON with a raw socket, until that has closed. `undefined` removes it. */

@@ -23,6 +23,9 @@ export interface Owner {
 /** Beyond this the host gets a turn's writes, so that it can stop one that writes too much. */
 const MOST_HELD_BYTES = 256 * 1024;
 
+/** The host treats the list of open raw sockets as a field of this name. */
+const OPEN_SOCKETS = "s";
+
 /** How long code may go on catching its run's failure, as a loop that retries a call does. */
 export const MOST_MILLIS_AFTER_FAILURE = 200;
 
@@ -185,6 +188,17 @@ export class Turn {
     this.tell("log.append", field, keep, text);
     this.#texts.set(field, String(index + 1));
     return index;
+  }
+
+  openSockets(): string[] {
+    const ids = this.read(OPEN_SOCKETS);
+    return ids === "" ? [] : ids.split(",");
+  }
+
+  /** For a request after which only the host knows which sockets are open. */
+  closeSocket(...request: Field[]): void {
+    this.#texts.delete(OPEN_SOCKETS);
+    this.tell(...request);
   }
 
   deleteObject(): void {

@@ -21,6 +21,12 @@ final class ScriptFields {
   private static final int MOST_INPUT_FIELDS = 6;
   private static final int MOST_INPUT_CHARS = 256;
 
+  /** A script reads this as it does a cell. Its text has the ids of the open raw sockets. */
+  private static final String OPEN_SOCKETS = "s";
+
+  /** About 120 sockets. Sending a message to more costs far more than a trip. */
+  private static final int MOST_SOCKETS_CHARS = 2_048;
+
   /** A script may name its fields anew whenever it is constructed. */
   private static final int MOST_KEPT = 1_024;
 
@@ -59,7 +65,8 @@ final class ScriptFields {
 
   /**
    * What a run gets without asking: the number of the last event, and pairs of a field and a text.
-   * Those are the small cells that the script has read before, and the sizes of its logs.
+   * Those are what the script has read before: small cells, the sizes of logs, and a short list of
+   * open sockets.
    */
   List<String> inputs() {
     for (int i = 0; i < inputFields.size(); i += 2) {
@@ -71,7 +78,9 @@ final class ScriptFields {
   /** The same without reading any state, and so only a guess. */
   List<String> inputsAsLeft() {
     for (int i = inputFields.size() - 2; i >= 0; i -= 2) {
-      if (inputFields.get(i + 1).length() > MOST_INPUT_CHARS) {
+      int mostChars =
+          inputFields.get(i).equals(OPEN_SOCKETS) ? MOST_SOCKETS_CHARS : MOST_INPUT_CHARS;
+      if (inputFields.get(i + 1).length() > mostChars) {
         inputFields.subList(i, i + 2).clear();
       }
     }
@@ -145,9 +154,11 @@ final class ScriptFields {
     return false;
   }
 
-  /** A log's size, or a cell's value. That is empty if the cell has never been set. */
+  /** The open sockets, a log's size, or a cell's value, which is empty if it was never set. */
   private String textIn(String field) {
-    if (field.startsWith("l")) {
+    if (field.equals(OPEN_SOCKETS)) {
+      return String.join(",", object.openSockets());
+    } else if (field.startsWith("l")) {
       return Long.toString(log(field, Long.MAX_VALUE).size());
     }
     String text = String.valueOf(cell(field).get());

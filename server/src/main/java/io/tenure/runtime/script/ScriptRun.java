@@ -192,7 +192,6 @@ final class ScriptRun {
       case "sendText" -> object.rawSockets().send(in.texts(), /* isText= */ true, in.utf8());
       case "sendBytes" -> object.rawSockets().send(in.texts(), /* isText= */ false, in.decoded());
       case "closeRawSocket" -> object.rawSockets().close(in.text(), in.number(), in.text());
-      case "openSockets" -> object.openSockets().forEach(answer::add);
       case "attach" -> object.rawSockets().setAttachment(in.text(), in.flag() ? in.utf8() : null);
       case "attachment" ->
           Optional.ofNullable(object.rawSockets().attachmentOf(in.text())).ifPresent(answer::add);
