@@ -123,6 +123,7 @@ public final class DevCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
   private volatile boolean served;
+  private ClassCache classCache;
   private Optional<DemoServer> demo = Optional.empty();
 
   @Override
@@ -164,8 +165,11 @@ public final class DevCommand implements Callable<Integer> {
       demo.ifPresent(page -> flags.add("--allow-origin=" + String.join(",", page.origins())));
     }
     DevFolder folder = data == null ? app.defaultFolder(root) : new DevFolder(data);
+    classCache = new ClassCache(root, NodeCommands.jarIn(root), folder.scratch(), jvmOptions);
+    var options = new ArrayList<>(classCache.nodeOptions());
+    options.addAll(jvmOptions);
     return new NodeCommands(
-        root, folder, nodes, RoundTrips.parse(rtt), app.hostFlags(root, folder), jvmOptions, flags);
+        root, folder, nodes, RoundTrips.parse(rtt), app.hostFlags(root, folder), options, flags);
   }
 
   /** Ends only by failing to start, or with the whole process on a signal. */
@@ -206,12 +210,14 @@ public final class DevCommand implements Callable<Integer> {
               .formatted(commands.nodes().getFirst().url());
     }
     out.println(announcement.text(Duration.ofNanos(System.nanoTime() - startNanos), advice));
+    classCache.makeIfWanted();
     processes.reportDeaths();
     deploys.watch(app.builds());
   }
 
   /** Runs as the process exits, whether on a signal or because the start failed. */
   private void shutDown(NodeProcesses processes, DevFolder folder) {
+    classCache.stopMaking();
     processes.stop();
     if (served) {
       // If nobody reads the output, the application's logs may have filled the pipe.

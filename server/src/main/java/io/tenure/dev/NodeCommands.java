@@ -48,21 +48,14 @@ record NodeCommands(
     command.add("-Dtenure.heapReserveMib=0");
     // Native libraries are unpacked there, and a node that is killed leaves its copies behind.
     command.add("-Djava.io.tmpdir=" + folder.scratch());
-    Path jar = root.resolve("server/target/tenure-server.jar");
-    command.addAll(cacheOptions(jar));
     command.addAll(jvmOptions);
-    Collections.addAll(command, "-jar", jar.toString(), "node");
+    Collections.addAll(command, "-jar", jarIn(root).toString(), "node");
     command.addAll(flags(node));
     return command;
   }
 
-  /** For the cache that {@code tenure aot-cache} has made since the last build, if any. */
-  private List<String> cacheOptions(Path jar) {
-    Path cache = Path.of(jar + ".aot");
-    boolean isFresh = cache.toFile().lastModified() > jar.toFile().lastModified();
-    return isFresh && jvmOptions.stream().noneMatch(option -> option.startsWith("-XX:AOT"))
-        ? List.of("-XX:AOTCache=" + cache, "-Xlog:aot*=off")
-        : List.of();
+  static Path jarIn(Path root) {
+    return root.resolve("server/target/tenure-server.jar");
   }
 
   List<String> flags(DevNode node) {
