@@ -31,6 +31,18 @@ test("a message that fails sends nothing, and closes its socket", async () => {
   expect(await ann.messages()).toEqual(["bob left with 1011"]);
 });
 
+test("the list of open sockets follows those that join and close, also within a turn", async () => {
+  const chat = tenure.object(Chat, "x");
+  await chat.connectRaw("/?name=ann");
+  await chat.connectRaw("/?name=bob");
+  expect(await chat.call("closeFirstSocket")).toEqual([2, 1]);
+
+  await chat.connectRaw("/?name=cy");
+  await chat.connectRaw("/?name=dee");
+
+  expect(await chat.call("closeFirstSocket")).toEqual([3, 2]);
+});
+
 test("a timer runs at its time as a turn, unless it has been cleared", async () => {
   const socket = await tenure.object(Batcher, "x").connectRaw();
   await socket.send("a");

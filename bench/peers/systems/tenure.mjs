@@ -23,7 +23,7 @@ export const add = (name) => ({
 
 export const valueIn = Number;
 
-function uuid7() {
+export function uuid7() {
   const time = Date.now().toString(16).padStart(12, "0");
   return `${time.slice(0, 8)}-${time.slice(8)}-7${randomUUID().slice(15)}`;
 }

@@ -37,6 +37,13 @@ export class Chat extends DurableObject {
     this.sendText(this.openSockets(), `${this.#nameOf(socket)} left with ${code}`);
   }
 
+  /** How many sockets are open before and after. */
+  closeFirstSocket() {
+    const before = this.openSockets();
+    this.closeSocket(before[0]!);
+    return [before.length, this.openSockets().length];
+  }
+
   #nameOf(socket: string) {
     return this.attachmentOf<{ name: string }>(socket)?.name;
   }

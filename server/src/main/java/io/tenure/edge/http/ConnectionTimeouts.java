@@ -203,12 +203,9 @@ final class ConnectionTimeouts {
     /** Whether a response has begun, advanced or ended since the deadline last passed. */
     private boolean hasSentMore() {
       long before = unsentAtLastExpiry;
-      // A stream of HTTP/2 has no buffer of its own.
       ChannelOutboundBuffer buffer = channel.unsafe().outboundBuffer();
       unsentAtLastExpiry =
-          buffer == null
-              ? channel.bytesBeforeWritable()
-              : buffer.totalPendingWriteBytes() - buffer.currentProgress();
+          buffer == null ? 0 : buffer.totalPendingWriteBytes() - buffer.currentProgress();
       return unsentAtLastExpiry != before;
     }
   }

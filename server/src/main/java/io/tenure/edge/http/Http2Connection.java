@@ -1,234 +1,167 @@
 package io.tenure.edge.http;
 
+import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_WINDOW_SIZE;
+import static io.netty.handler.codec.http2.Http2Error.ENHANCE_YOUR_CALM;
+import static io.netty.handler.codec.http2.Http2Error.PROTOCOL_ERROR;
+import static io.netty.handler.codec.http2.Http2Error.STREAM_CLOSED;
+import static io.netty.handler.codec.http2.Http2Exception.connectionError;
+import static io.netty.handler.codec.http2.Http2Exception.streamError;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
-import io.netty.handler.codec.http2.DefaultHttp2GoAwayFrame;
-import io.netty.handler.codec.http2.DefaultHttp2ResetFrame;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.Http2FrameCodec;
-import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
-import io.netty.handler.codec.http2.Http2FrameStream;
-import io.netty.handler.codec.http2.Http2FrameStreamException;
-import io.netty.handler.codec.http2.Http2HeadersEncoder;
-import io.netty.handler.codec.http2.Http2MultiplexHandler;
+import io.netty.handler.codec.http2.Http2FrameAdapter;
+import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
-import io.netty.handler.codec.http2.Http2Stream;
-import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.util.ReferenceCountUtil;
-import io.tenure.edge.Client;
 import io.tenure.edge.metering.BacklogQueue.Line;
 import io.tenure.edge.metering.Holding;
-import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.concurrent.Semaphore;
 
 /**
- * One HTTP/2 connection. Each stream is served as an HTTP/1.1 connection with one request would be,
- * by the same handlers, so the two protocols cannot differ in their routes, checks or limits.
+ * One HTTP/2 connection. Netty parses and checks its frames and their headers, and this does what
+ * RFC 9113 asks for each. Priorities are ignored, as that allows. See journal/http2.md.
  */
-final class Http2Connection extends ChannelInboundHandlerAdapter {
-  private static final int MOST_STREAMS = 256;
+final class Http2Connection extends ChannelDuplexHandler {
+  private static final int MOST_HEAD_BYTES =
+      HttpServer.MAX_LINE_BYTES + HttpServer.MAX_HEADER_BYTES;
 
-  /** A stream's channel, its handlers and Netty's records of it. */
-  private static final int STREAM_BYTES = 6 << 10;
-
-  /**
-   * A call goes on when its stream is cancelled. Beyond so many of those, new streams are refused.
-   * That bounds the work of a "rapid reset" attack, and spares the other calls on the connection.
-   */
-  private static final int MOST_ABANDONED_CALLS = 4 * MOST_STREAMS;
-
-  /** Netty closes a connection beyond this. Callers that merely time out do not come near it. */
+  /** Beyond this the connection is closed. Callers that merely time out do not come near it. */
   private static final int MOST_RESETS_PER_SECOND = 10_000;
 
-  private final Routes routes;
+  private static final byte[] HEAD_TOO_LARGE = "HTTP/1.1 431 \r\n\r\n".getBytes(US_ASCII);
+
+  private final DefaultHttp2FrameReader reader =
+      new DefaultHttp2FrameReader(new DefaultHttp2HeadersDecoder(true, MOST_HEAD_BYTES));
+  private final Listener listener = new Listener();
   private final Holding holding;
-  private final ConnectionTimeouts timeouts;
-  private final ConnectionTimeouts.Guard idleness;
+  private Http2Output output;
+  private Http2Streams streams;
 
-  /**
-   * Admission remembers how busy a client has been. A new stream takes over that memory from one
-   * that has ended, so a flood fares as it would over as many HTTP/1.1 connections.
-   */
-  private final ArrayDeque<Client> freeShares = new ArrayDeque<>();
+  /** The highest that the client has begun. */
+  private int lastId;
 
-  private final Set<HttpConnection> streams = new LinkedHashSet<>();
-
-  /** A stream whose answer had not left when the last read ended, or null. */
-  private Holding unread;
-
-  private boolean isFlushDue;
+  private int resets;
+  private long resetsSinceNanos;
   private int bells;
   private boolean wasIdleAtLastBell;
-  private int openStreams;
-  private int abandonedCalls;
+  private boolean isClosing;
 
-  private Http2Connection(Routes routes, Holding holding, ConnectionTimeouts timeouts) {
-    this.routes = routes;
+  private Http2Connection(Holding holding) {
     this.holding = holding;
-    this.timeouts = timeouts;
-    this.idleness =
-        timeouts.new Guard() {
-          // Each stream has a deadline of its own.
-          @Override
-          void expire() {
-            if (openStreams > 0) {
-              used();
-            } else {
-              super.expire();
-            }
-          }
-        };
   }
 
-  /** Replaces the handlers for HTTP/1.1. The {@link Holding} stays, for what no stream holds. */
-  static void install(Channel channel, Routes routes, ConnectionTimeouts timeouts) {
+  /**
+   * Replaces the handlers for HTTP/1.1. The {@link Holding} stays, for what no stream holds.
+   *
+   * @param sparePermits one for each channel that the node's connections may keep without a stream
+   */
+  static void install(
+      Channel channel, Routes routes, ConnectionTimeouts timeouts, Semaphore sparePermits) {
     ChannelPipeline pipeline = channel.pipeline();
     Holding holding = pipeline.get(Holding.class);
     while (pipeline.last() != holding) {
       pipeline.removeLast();
     }
     pipeline.remove(ConnectionTimeouts.Guard.class);
-    var connection = new Http2Connection(routes, holding, timeouts);
-    holding.throttle.chooseLineBy(
-        () -> connection.leavesAnswersUnread() ? Line.NOT_READING : Line.MULTIPLEXING);
-    Http2Settings settings =
-        new Http2Settings()
-            .maxConcurrentStreams(MOST_STREAMS)
-            .maxHeaderListSize(HttpServer.MAX_LINE_BYTES + HttpServer.MAX_HEADER_BYTES);
-    var initializer =
-        new ChannelInitializer<>() {
-          @Override
-          protected void initChannel(Channel stream) {
-            connection.serve(stream);
-          }
-        };
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
-    Http2FrameCodec codec =
-        Http2FrameCodecBuilder.forServer()
-            .initialSettings(settings)
-            // The client chooses the size of the table for compression, so nothing goes into it.
-            .headerSensitivityDetector(Http2HeadersEncoder.ALWAYS_SENSITIVE)
-            .decoderEnforceMaxRstFramesPerWindow(MOST_RESETS_PER_SECOND, 1)
-            .encoderEnforceMaxRstFramesPerWindow(MOST_RESETS_PER_SECOND, 1)
-            .build();
-    pipeline.addLast(
-        holding.metered(new Http2FrameSplitter(holding)),
-        codec,
-        new Http2Flushes(routes.holdings),
-        new Http2MultiplexHandler(initializer),
-        connection.idleness,
-        connection);
+    var connection = new Http2Connection(holding);
+    pipeline.addLast(holding.metered(new Http2FrameSplitter(holding)), connection);
+    var output = new Http2Output(pipeline.context(connection), holding);
+    var streams = new Http2Streams(channel, output, routes, timeouts, sparePermits);
+    connection.output = output;
+    connection.streams = streams;
+    pipeline.addLast(streams.idleness());
+    holding.throttle.chooseLineBy(
+        () -> streams.leavesAnswersUnread() ? Line.NOT_READING : Line.MULTIPLEXING);
+    output.settings(
+        new Http2Settings()
+            .maxConcurrentStreams(Http2Streams.MOST_OPEN)
+            .initialWindowSize(Http2Window.RECEIVING_BYTES)
+            .maxHeaderListSize(MOST_HEAD_BYTES));
+    output.widenWindow(0, Http2Window.RECEIVING_BYTES - DEFAULT_WINDOW_SIZE);
   }
 
-  private void serve(Channel stream) {
-    idleness.used();
-    if (bells > HttpConnection.BELLS_BEFORE_CLOSING || !hasRoomForStream()) {
-      // This tells the client that nothing has been done, and that it may try again.
-      stream.writeAndFlush(new DefaultHttp2ResetFrame(Http2Error.REFUSED_STREAM));
-      holding.throttle.yieldTurn();
-      return;
-    }
-    stream.config().setAllocator(stream.parent().alloc());
-    Client share = freeShares.isEmpty() ? new Client() : freeShares.pop();
-    var own = new Holding(routes.holdings, STREAM_BYTES);
-    var requests = new HttpConnection(routes, own, share);
-    openStreams++;
-    streams.add(requests);
-    stream.pipeline().addLast(own, new Http2StreamCodec(), new BodyAggregator(), requests);
-    stream.closeFuture().addListener(_ -> ended(requests, (Http2StreamChannel) stream));
-    timeouts.watch(stream);
-  }
-
-  /** However full the node is, a connection may have one request, as over HTTP/1.1. */
-  private boolean hasRoomForStream() {
-    return abandonedCalls < MOST_ABANDONED_CALLS && (openStreams == 0 || hasRoomForFurtherStream());
-  }
-
-  /** The room that dawdlers can be made to give up is kept for clients that read their answers. */
-  private boolean hasRoomForFurtherStream() {
-    return leavesAnswersUnread()
-        ? routes.holdings.hasRoomFor(STREAM_BYTES)
-        : routes.holdings.makeRoomFor(STREAM_BYTES);
-  }
-
-  private boolean leavesAnswersUnread() {
-    return unread != null && unread.hasUnsentBytes();
-  }
-
-  @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
-    if (!leavesAnswersUnread()) {
-      unread = firstWithUnsentBytes();
-    }
-  }
-
-  private Holding firstWithUnsentBytes() {
-    for (HttpConnection stream : streams) {
-      if (stream.holding.hasUnsentBytes()) {
-        return stream.holding;
-      }
-    }
-    return null;
-  }
-
-  private void ended(HttpConnection requests, Http2StreamChannel stream) {
-    Channel connection = stream.parent();
-    idleness.used();
-    streams.remove(requests);
-    if (requests.holding.hasUnsentBytes() && connection.isActive()) {
-      resetIfOpen(connection, stream.stream());
-    }
-    // Netty takes a closed stream apart in a later task, and a busy loop can pile up thousands.
-    routes.holdings.addUnowned(STREAM_BYTES);
-    connection.eventLoop().execute(this::streamIsGone);
-    freeShares.push(requests.share);
-    if (requests.abandonCall(() -> abandonedCalls--)) {
-      abandonedCalls++;
-    }
-    // Netty keeps a stream and its response until the frame that resets it has left.
-    ChannelHandlerContext wire = connection.pipeline().context(Http2FrameSplitter.class);
-    if (holding.hasUnsentBytes() && wire != null) {
-      long leftBytes = STREAM_BYTES + requests.holding.unsentBytes();
-      holding.addUnsent(leftBytes);
-      wire.write(Unpooled.EMPTY_BUFFER).addListener(_ -> holding.addUnsent(-leftBytes));
-      if (!isFlushDue) {
-        isFlushDue = true;
-        wire.executor().execute(() -> flush(wire));
-      }
-    }
-  }
-
-  /** Netty resets no stream whose whole response is written, though that still waits for room. */
-  private static void resetIfOpen(Channel connection, Http2FrameStream stream) {
-    ChannelHandlerContext context = connection.pipeline().context(Http2FrameCodec.class);
-    if (context != null && stream.state() != Http2Stream.State.CLOSED) {
-      ((Http2FrameCodec) context.handler())
-          .resetStream(context, stream.id(), Http2Error.CANCEL.code(), context.newPromise());
-    }
-  }
-
-  private void streamIsGone() {
-    openStreams--;
-    routes.holdings.addUnowned(-STREAM_BYTES);
-  }
-
-  private void flush(ChannelHandlerContext wire) {
-    isFlushDue = false;
-    wire.flush();
-    holding.report();
-  }
-
-  /** Settings, pings and the like, which Netty has dealt with. */
+  /** Takes one whole frame. */
   @Override
   public void channelRead(ChannelHandlerContext context, Object frame) {
-    ReferenceCountUtil.release(frame);
+    try {
+      if (!isClosing && context.channel().isActive()) {
+        read(context, (ByteBuf) frame);
+      }
+    } catch (Http2Exception e) {
+      goAway(e.error());
+      context.close();
+    } finally {
+      ReferenceCountUtil.release(frame);
+    }
+  }
+
+  private void read(ChannelHandlerContext context, ByteBuf frame) throws Http2Exception {
+    try {
+      reader.readFrame(context, frame, listener);
+    } catch (Http2Exception.StreamException e) {
+      int id = e.streamId();
+      boolean isNew = id > lastId && id % 2 == 1;
+      Http2Stream stream = isNew ? null : streamOrNull(id);
+      // A frame that the reader has not taken whole would put it out of step.
+      if (frame.isReadable()) {
+        throw connectionError(e.error(), e, "a frame is malformed");
+      }
+      countReset(context);
+      lastId = Math.max(lastId, id);
+      if (isNew && e instanceof Http2Exception.HeaderListSizeException) {
+        output.head(id, new Http2Head(Unpooled.wrappedBuffer(HEAD_TOO_LARGE)), true);
+      }
+      output.reset(id, e.error());
+      if (stream != null) {
+        streams.drop(stream);
+      }
+    }
+  }
+
+  /** Null if it has been closed. */
+  private Http2Stream streamOrNull(int id) throws Http2Exception {
+    if (id > lastId || id % 2 == 0) {
+      throw connectionError(PROTOCOL_ERROR, "the stream has not been opened");
+    }
+    return streams.get(id);
+  }
+
+  private void countReset(ChannelHandlerContext context) throws Http2Exception {
+    long nowNanos = context.executor().ticker().nanoTime();
+    if (resets == 0 || nowNanos - resetsSinceNanos >= SECONDS.toNanos(1)) {
+      resets = 0;
+      resetsSinceNanos = nowNanos;
+    }
+    if (++resets > MOST_RESETS_PER_SECOND) {
+      throw connectionError(ENHANCE_YOUR_CALM, "too many streams are reset");
+    }
+  }
+
+  /** Answers that can leave must not be held against the connection. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    output.flush();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (context.channel().isWritable()) {
+      // This is called in the middle of a flush.
+      context.executor().execute(streams::resume);
+    }
   }
 
   /**
@@ -239,24 +172,157 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ConnectionDrainer.Bell) {
       if (++bells == 1) {
-        context.writeAndFlush(
-            new DefaultHttp2GoAwayFrame(Http2Error.NO_ERROR).setExtraStreamIds(Integer.MAX_VALUE));
-      } else if (bells > HttpConnection.BELLS_BEFORE_CLOSING
-          && wasIdleAtLastBell
-          && openStreams == 0) {
-        context.close();
+        output.goAway(Integer.MAX_VALUE, Http2Error.NO_ERROR);
       }
-      wasIdleAtLastBell = openStreams == 0;
-      streams.forEach(HttpConnection::drainStream);
+      output.flush();
+      if (bells > HttpConnection.BELLS_BEFORE_CLOSING && wasIdleAtLastBell && streams.isIdle()) {
+        context.channel().close();
+      }
+      wasIdleAtLastBell = streams.isIdle();
+      streams.drain();
     }
     ReferenceCountUtil.release(event);
   }
 
   @Override
+  public void close(ChannelHandlerContext context, ChannelPromise promise) {
+    goAway(Http2Error.NO_ERROR);
+    context.close(promise);
+  }
+
+  private void goAway(Http2Error why) {
+    if (!isClosing) {
+      isClosing = true;
+      output.goAway(lastId, why);
+      output.flush();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    isClosing = true;
+    streams.dropAll();
+    reader.close();
+  }
+
+  @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    // Netty answers a breach of the protocol itself, by ending the stream or the connection.
-    if (!(cause instanceof Http2Exception || cause instanceof Http2FrameStreamException)) {
-      HttpConnection.close(context, cause);
+    isClosing = true;
+    HttpConnection.close(context, cause);
+  }
+
+  private final class Listener extends Http2FrameAdapter {
+    @Override
+    public void onHeadersRead(
+        ChannelHandlerContext context, int id, Http2Headers head, int padding, boolean isLast)
+        throws Http2Exception {
+      if (id > lastId && id % 2 == 1) {
+        lastId = id;
+        begin(context, id, head, isLast);
+        return;
+      }
+      // A second set of headers is a trailer, which means nothing here.
+      Http2Stream stream = streamOrNull(id);
+      if (stream == null || !isLast) {
+        throw streamError(id, stream == null ? STREAM_CLOSED : PROTOCOL_ERROR, "a second head");
+      }
+      stream.readData(Unpooled.EMPTY_BUFFER, /* isLast= */ true);
+    }
+
+    @Override
+    public void onHeadersRead(
+        ChannelHandlerContext context,
+        int id,
+        Http2Headers head,
+        int dependency,
+        short weight,
+        boolean isExclusive,
+        int padding,
+        boolean isLast)
+        throws Http2Exception {
+      onHeadersRead(context, id, head, padding, isLast);
+    }
+
+    private void begin(ChannelHandlerContext context, int id, Http2Headers head, boolean isLast)
+        throws Http2Exception {
+      // Making room may have shed this very connection.
+      if (bells <= HttpConnection.BELLS_BEFORE_CLOSING
+          && streams.hasRoom()
+          && context.channel().isActive()) {
+        streams.begin(id, head, isLast);
+      } else {
+        countReset(context);
+        // This tells the client that nothing has been done, and that it may try again.
+        output.reset(id, Http2Error.REFUSED_STREAM);
+        holding.throttle.yieldTurn();
+      }
+    }
+
+    @Override
+    public int onDataRead(
+        ChannelHandlerContext context, int id, ByteBuf bytes, int padding, boolean isLast)
+        throws Http2Exception {
+      int length = bytes.readableBytes() + padding;
+      streams.window.received(length, output);
+      // It may have been on its way when its stream was reset.
+      Http2Stream stream = streamOrNull(id);
+      if (stream != null) {
+        if (!isLast) {
+          stream.window.received(length, output);
+        }
+        stream.readData(bytes, isLast);
+      }
+      return length;
+    }
+
+    @Override
+    public void onRstStreamRead(ChannelHandlerContext context, int id, long code)
+        throws Http2Exception {
+      countReset(context);
+      Http2Stream stream = streamOrNull(id);
+      if (stream != null) {
+        streams.drop(stream);
+      }
+    }
+
+    @Override
+    public void onWindowUpdateRead(ChannelHandlerContext context, int id, int moreBytes)
+        throws Http2Exception {
+      Http2Stream stream = id == 0 ? null : streamOrNull(id);
+      if (id == 0) {
+        boolean wasShut = streams.window.bytes() <= 0;
+        streams.window.widen(moreBytes);
+        if (wasShut) {
+          streams.resume();
+        }
+      } else if (stream != null) {
+        stream.window.widen(moreBytes);
+        stream.channel.resume();
+      }
+    }
+
+    @Override
+    public void onSettingsRead(ChannelHandlerContext context, Http2Settings settings)
+        throws Http2Exception {
+      output.confirmSettings();
+      if (settings.headerTableSize() != null) {
+        output.confirmTableSize();
+      }
+      if (settings.initialWindowSize() != null) {
+        streams.setFirstWindow(settings.initialWindowSize());
+      }
+    }
+
+    @Override
+    public void onPingRead(ChannelHandlerContext context, long content) {
+      output.answerPing(content);
+    }
+
+    @Override
+    public void onPushPromiseRead(
+        ChannelHandlerContext context, int id, int promised, Http2Headers head, int padding)
+        throws Http2Exception {
+      throw connectionError(PROTOCOL_ERROR, "a client cannot push");
     }
   }
 }

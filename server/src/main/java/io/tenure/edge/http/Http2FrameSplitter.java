@@ -13,7 +13,7 @@ import io.tenure.edge.metering.Holding;
 import java.util.List;
 
 /**
- * Gives Netty's codec one whole frame of HTTP/2 at a time, as far as the {@link ReadThrottle}
+ * Passes on one whole frame of HTTP/2 at a time, as far as the {@link ReadThrottle}
  * allows. It also counts a block of headers that comes in several frames, which Netty gathers out
  * of sight, before there is a stream to charge.
  */
@@ -29,6 +29,7 @@ final class Http2FrameSplitter extends ByteToMessageDecoder {
 
   private final Holding holding;
   private boolean hasPassedPreface;
+  private boolean hasSeenSettings;
   private boolean isRefused;
 
   Http2FrameSplitter(Holding holding) {
@@ -38,7 +39,7 @@ final class Http2FrameSplitter extends ByteToMessageDecoder {
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
     super.channelRead(context, bytes);
-    // This makes the codec flush. Answers that can leave must not be held against the connection.
+    // A turn of the backlog has no such event of its own.
     context.fireChannelReadComplete();
   }
 
@@ -47,7 +48,7 @@ final class Http2FrameSplitter extends ByteToMessageDecoder {
     if (!hasPassedPreface) {
       // The detector has seen all of it.
       hasPassedPreface = true;
-      out.add(in.readRetainedSlice(PREFACE_BYTES));
+      in.skipBytes(PREFACE_BYTES);
       return;
     }
     if (isRefused) {
@@ -57,10 +58,12 @@ final class Http2FrameSplitter extends ByteToMessageDecoder {
       return;
     }
     int start = in.readerIndex();
-    // The codec ends the connection when it sees the head of a frame that is too long.
+    // The connection ends at the head of a frame that is too long.
     int payloadBytes = Math.min(in.getUnsignedMedium(start), DEFAULT_MAX_FRAME_SIZE);
     byte type = in.getByte(start + TYPE_OFFSET);
-    if (type == Http2FrameTypes.SETTINGS && payloadBytes > MOST_SETTINGS_BYTES) {
+    boolean isSettings = type == Http2FrameTypes.SETTINGS;
+    hasSeenSettings |= isSettings;
+    if (!hasSeenSettings || (isSettings && payloadBytes > MOST_SETTINGS_BYTES)) {
       isRefused = true;
       in.skipBytes(in.readableBytes());
       context.close();

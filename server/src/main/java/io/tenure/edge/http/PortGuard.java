@@ -35,11 +35,15 @@ final class PortGuard {
    */
   private static final int HTTP2_KIB = 30;
 
+  /** For the channels that connections of HTTP/2 keep for their next streams. */
+  private static final int SPARE_CHANNELS_PERCENT = 2;
+
   final ConnectionTimeouts timeouts;
 
   private final HttpSecurity security;
   private final Semaphore room;
   private final Semaphore heapKib;
+  private final Semaphore spareChannels;
   private final Quota perAddress;
   private final AtomicLong refused = new AtomicLong();
 
@@ -50,6 +54,8 @@ final class PortGuard {
   PortGuard(HttpSecurity security, long heapBytes) {
     this.heapKib =
         new Semaphore(Math.clamp(heapBytes / 1024 * HEAP_PERCENT / 100, 0, Integer.MAX_VALUE));
+    this.spareChannels =
+        new Semaphore((int) (heapBytes / 100 * SPARE_CHANNELS_PERCENT / StreamChannel.BYTES));
     this.security = security;
     this.timeouts = new ConnectionTimeouts(security.limits());
     this.room = new Semaphore(Math.min(security.limits().connections(), mostByDescriptors()));
@@ -87,7 +93,7 @@ final class PortGuard {
   }
 
   private void beginHttp2(Channel channel, Routes routes) {
-    Http2Connection.install(channel, routes, timeouts);
+    Http2Connection.install(channel, routes, timeouts, spareChannels);
     if (!take(heapKib, HTTP2_KIB, channel)) {
       refused.incrementAndGet();
       channel.close();

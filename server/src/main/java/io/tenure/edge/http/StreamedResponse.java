@@ -8,7 +8,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelOption;
-import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.util.concurrent.Future;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
@@ -58,7 +57,7 @@ abstract sealed class StreamedResponse implements Subscriber
     this.client = client;
     this.channel = client.channel();
     this.holding = client.holding;
-    this.hasChunks = !isHttp10 && !(channel instanceof Http2StreamChannel);
+    this.hasChunks = !isHttp10 && !(channel instanceof StreamChannel);
     // Without the first of these, nginx would hold the body back until its buffer is full.
     this.head =
         head.with("x-accel-buffering: no\r\n" + (isHttp10 ? "" : "transfer-encoding: chunked\r\n"));
@@ -197,7 +196,7 @@ abstract sealed class StreamedResponse implements Subscriber
 
   private void close() {
     client.context().flush();
-    if (!hasChunks && !(channel instanceof Http2StreamChannel) && channel.isOpen()) {
+    if (!hasChunks && !(channel instanceof StreamChannel) && channel.isOpen()) {
       // Only a reset tells such a client that the body is not whole.
       channel.config().setOption(ChannelOption.SO_LINGER, 0);
     }

@@ -3,7 +3,7 @@ package io.tenure.edge.metering;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
-import io.netty.handler.codec.http2.Http2StreamChannel;
+import io.netty.channel.ServerChannel;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.EventExecutor;
 import io.tenure.flow.FairQueue;
@@ -47,8 +47,10 @@ public final class CryptoQueue {
     connectionOf(channel).attr(SHOWED_BAD_TOKEN).set(true);
   }
 
+  /** The parent of a stream of HTTP/2 is its connection. */
   private static Channel connectionOf(Channel channel) {
-    return channel instanceof Http2StreamChannel ? channel.parent() : channel;
+    Channel parent = channel.parent();
+    return parent == null || parent instanceof ServerChannel ? channel : parent;
   }
 
   /** Whether the caller may do one such piece of work now. If not, it is to {@link #add} it. */

@@ -1,5 +1,24 @@
 package io.tenure.edge.http;
 
+import static io.tenure.edge.http.Http2Frames.CANCEL;
+import static io.tenure.edge.http.Http2Frames.CONTINUATION;
+import static io.tenure.edge.http.Http2Frames.DATA;
+import static io.tenure.edge.http.Http2Frames.END_HEADERS;
+import static io.tenure.edge.http.Http2Frames.END_STREAM;
+import static io.tenure.edge.http.Http2Frames.GOAWAY;
+import static io.tenure.edge.http.Http2Frames.HEADERS;
+import static io.tenure.edge.http.Http2Frames.NO_WINDOW;
+import static io.tenure.edge.http.Http2Frames.PING;
+import static io.tenure.edge.http.Http2Frames.PREFACE;
+import static io.tenure.edge.http.Http2Frames.REFUSED;
+import static io.tenure.edge.http.Http2Frames.RESET;
+import static io.tenure.edge.http.Http2Frames.SETTINGS;
+import static io.tenure.edge.http.Http2Frames.UNKNOWN;
+import static io.tenure.edge.http.Http2Frames.WINDOW_UPDATE;
+import static io.tenure.edge.http.Http2Frames.add;
+import static io.tenure.edge.http.Http2Frames.frame;
+import static io.tenure.edge.http.Http2Frames.head;
+import static io.tenure.edge.http.Http2Frames.heardBy;
 import static io.tenure.edge.http.RawClient.bytes;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -12,6 +31,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.tenure.edge.http.Http2Frames.Frame;
 import io.tenure.edge.metering.ReadThrottle;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,24 +41,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class Http2ConnectionTest {
-  private static final int DATA = 0;
-  private static final int HEADERS = 1;
-  private static final int RESET = 3;
-  private static final int SETTINGS = 4;
-  private static final int PING = 6;
-  private static final int GOAWAY = 7;
-  private static final int WINDOW_UPDATE = 8;
-  private static final int CONTINUATION = 9;
-  private static final int UNKNOWN = 99;
-  private static final int END_STREAM = 1;
-  private static final int END_HEADERS = 4;
-  private static final String PREFACE = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
-  private static final String REFUSED = bytes(0, 0, 0, 7);
-  private static final String CANCEL = bytes(0, 0, 0, 8);
-  private static final String NO_WINDOW = bytes(0, 4, 0, 0, 0, 0);
-
-  private record Frame(int type, int stream, String payload) {}
-
   private final OneNode node = new OneNode();
   private RawClient client;
 
@@ -374,35 +376,6 @@ class Http2ConnectionTest {
   }
 
   private List<Frame> heard(int type) {
-    List<Frame> frames = new ArrayList<>();
-    String all = client.hear();
-    for (int at = 0, length; at < all.length(); at += 9 + length) {
-      length = all.charAt(at + 1) << 8 | all.charAt(at + 2);
-      if (all.charAt(at + 3) == type) {
-        int stream = all.charAt(at + 7) << 8 | all.charAt(at + 8);
-        frames.add(new Frame(type, stream, all.substring(at + 9, at + 9 + length)));
-      }
-    }
-    return frames;
-  }
-
-  private static String add(int stream) {
-    return frame(HEADERS, END_HEADERS, stream, head("POST", "/v1/objects/counter/c/add"))
-        + frame(DATA, END_STREAM, stream, "{\"by\":1}");
-  }
-
-  /** In HPACK, with no compression but for the names. The scheme is http, and the host x. */
-  private static String head(String method, String path) {
-    return bytes(2, method.length())
-        + method
-        + bytes(0x86, 4, path.length())
-        + path
-        + bytes(1, 1)
-        + "x";
-  }
-
-  private static String frame(int type, int flags, int stream, String payload) {
-    int length = payload.length();
-    return bytes(0, length >> 8, length, type, flags, 0, 0, stream >> 8, stream) + payload;
+    return heardBy(client, type);
   }
 }
