@@ -31,7 +31,7 @@ public final class Wire {
 
   /** The peer's address is null if it does not matter. */
   public Wire(SocketAddress peer) {
-    // Netty's HTTP/2 takes a channel for a server's only if a server channel is its parent.
+    // As on a real port, a server channel is its parent.
     channel =
         new EmbeddedChannel(new LocalServerChannel(), DefaultChannelId.newInstance(), true, false) {
           @Override

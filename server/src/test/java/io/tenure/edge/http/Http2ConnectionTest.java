@@ -337,6 +337,7 @@ class Http2ConnectionTest {
 
     for (int stream = 3; stream < 4000; stream += 2) {
       client.sendOnly(add(stream) + frame(RESET, 0, stream, CANCEL));
+      client.wire.settle();
     }
     client.hear();
     client.send(add(4001));
