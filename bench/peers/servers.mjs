@@ -12,6 +12,7 @@ const START_PATIENCE_MILLIS = 120_000;
 export class Servers {
   #cores;
   #children = [];
+  #uncounted = new Set();
 
   constructor(name, cores, firstPort) {
     this.#cores = cores;
@@ -27,10 +28,23 @@ export class Servers {
     return file;
   }
 
-  /** Each gets a process group, by which its own children are counted and stopped too. */
+  newFolder(name) {
+    return fs.mkdtempSync(path.join(this.folder, `${name}-`));
+  }
+
   start(name, command, environment = {}) {
+    this.#spawn(name, ["taskset", "--cpu-list", this.#cores, ...command], environment);
+  }
+
+  /** It runs on the client's cores. */
+  startUncounted(name, command) {
+    this.#uncounted.add(this.#spawn(name, command, {}).pid);
+  }
+
+  /** Each gets a process group, by which its own children are counted and stopped too. */
+  #spawn(name, [program, ...words], environment) {
     const log = fs.openSync(path.join(this.folder, `${name}.log`), "a");
-    const child = spawn("taskset", ["--cpu-list", this.#cores, ...command], {
+    const child = spawn(program, words, {
       cwd: this.folder,
       env: { ...process.env, ...environment },
       stdio: ["ignore", log, log],
@@ -38,6 +52,7 @@ export class Servers {
     });
     fs.closeSync(log);
     this.#children.push(child);
+    return child;
   }
 
   /** Returns the first answer of `ask` that is not false, and not an error. */
@@ -57,7 +72,9 @@ export class Servers {
 
   /** User and kernel time so far. */
   cpuMicros() {
-    return this.#processes().reduce((sum, each) => sum + each.ticks * TICK_MICROS, 0);
+    return this.#processes()
+      .filter((each) => !this.#uncounted.has(each.group))
+      .reduce((sum, each) => sum + each.ticks * TICK_MICROS, 0);
   }
 
   kill() {

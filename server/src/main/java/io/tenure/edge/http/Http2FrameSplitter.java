@@ -13,9 +13,9 @@ import io.tenure.edge.metering.Holding;
 import java.util.List;
 
 /**
- * Passes on one whole frame of HTTP/2 at a time, as far as the {@link ReadThrottle}
- * allows. It also counts a block of headers that comes in several frames, which Netty gathers out
- * of sight, before there is a stream to charge.
+ * Passes on one whole frame of HTTP/2 at a time, as far as the {@link ReadThrottle} allows. It also
+ * counts a block of headers that comes in several frames, which Netty gathers out of sight, before
+ * there is a stream to charge.
  */
 final class Http2FrameSplitter extends ByteToMessageDecoder {
   private static final int PREFACE_BYTES = Http2CodecUtil.connectionPrefaceBuf().readableBytes();

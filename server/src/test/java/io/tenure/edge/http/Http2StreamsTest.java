@@ -175,6 +175,7 @@ class Http2StreamsTest {
 
   private static String addOfLength(int stream, String digit) {
     String lines = head("POST", "/v1/objects/counter/c/add") + bytes(15, 13, 1) + digit;
-    return frame(HEADERS, END_HEADERS, stream, lines) + frame(DATA, END_STREAM, stream, "{\"by\":1}");
+    return frame(HEADERS, END_HEADERS, stream, lines)
+        + frame(DATA, END_STREAM, stream, "{\"by\":1}");
   }
 }
