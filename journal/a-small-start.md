@@ -2,7 +2,7 @@
 
 ## The problem
 
-Three idle nodes of `dev` took about 1,000 MiB, and 17.7 s from their start to the first write on three cores. Both were to fall to 0.6 of that. **Both are missed,** at about 0.7. With `tenure aot-cache` the time is met.
+Three idle nodes of `dev` took about 1,000 MiB, and 17.7 s from their start to the first write on three cores. Both were to fall to 0.6 of that. **Both are missed,** at about 0.7 to 0.9 for the first start after a build, and 0.63 to 0.75 for later ones.
 
 ## Where it went
 
@@ -22,14 +22,30 @@ These are single runs on three cores of a busy machine, where equal runs differ 
 | A floor of 96 MiB, and a start's garbage does not size the heap | 13.0; 13.2 | 901; 752 | The collector still ran dozens of times |
 | **A floor of 128 MiB from the first moment, and small pages for an idle heap** | **12.8** | **711** | Kept |
 | That, trimming `malloc` every 3 s, and tenuring after one collection | 11.8 | 670 | A store trims after a minute anyway |
-| The floor of 96 MiB, with the AOT cache | 9.8 | 774 | `dev` now uses the cache if there is one |
+| The floor of 96 MiB, with the AOT cache | 9.8 | 774 | Replaced, as below |
 | Shenandoah, generational | 14.5 | 1,176 | |
+
+## An archive of classes
+
+The AOT cache took 40 s to make, had to be asked for, and saved no memory. The JVM moves such a file to a random address, and so each node rewrote all of its pages.
+A plain archive of classes takes 7 s to make, from lists that the nodes write as they start. So `dev` now makes one by itself, in the background, and maps it where it was made for. `./tenure node` uses it too, but keeps the random address.
+
+These are single runs on three busy cores again, on a quicker day.
+
+| | First write, s | The nodes' CPU until then, s | Memory, MiB |
+|---|--:|--:|--:|
+| 02eea3b8 | 13.4 | 33 | 959 |
+| Without an archive | 12.5 | 32 | 725 |
+| **With one** | 8.7; 10.0 | 20; 25 | 610; 602 |
+| That, with classes that are linked ahead | 10.1 | 24 | 600 |
+
+Making it in the build would serve the first start too. But that needs a trial run in each build, or a list of 10,000 classes in the repository.
 
 ## What limits it
 
-ZGC counts 60 to 80 MB as used however little is alive, since it keeps partly filled pages of 2 and 32 MB. Outside the heap, classes take 62 MB and compiled code 23. So a node cannot get much under 220 MiB with this collector, and the target is 200.
+ZGC counts 60 to 80 MB as used however little is alive, since it keeps partly filled pages of 2 and 32 MB. Outside the heap, a node's part of the archive takes 44 MB, compiled code 20 and its own copy of RocksDB 9. So a node cannot get much under 200 MiB with this collector, and the target is 190.
 
-The AOT cache takes 40 s to make, and fits only one copy of the jars, so it is not part of the build. It saved no memory here.
+On three cores the start is bound by CPU. The two compilers take over half of it, because [their thresholds are low](light-loads.md).
 
 A node that is started by `./tenure node` still [touches a reserve](cold-jvms.md) of 512 MiB, which `dev` leaves out.
 

@@ -48,7 +48,7 @@ These are µs of one node's serving threads for a request from `h2load`, with th
 Other parts of the path changed between the two columns, as the first row shows. Most of a large write is the host's hashing and copying of JSON.
 
 **HTTP/2 is the worst gap.** Each stream gets a channel with a pipeline, a `Holding` and a timeout, and its response is written as HTTP/1.1 and read back. Closing the gap means serving streams from Netty's frame listener,
-and giving the routes an exchange that is not a connection. Every guard on a stream would have to be built again, so that is not done.
+and giving the routes an exchange that is not a connection. Every guard on a stream would have to be built again. [Keeping the streams' channels](http2.md) later closed the gap without that.
 
 With TLS and tokens, at a quarter of `peak`, the engine takes 4.5 µs to encrypt for clients and 3.8 to decrypt, nearly all inside BoringSSL. Checking a remembered token takes under 1.
 

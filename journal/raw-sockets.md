@@ -59,9 +59,12 @@ A method still cannot await a timer of an earlier turn. Running that callback wi
 
 ## What it costs
 
-[The manual](../docs/raw-sockets.md#speed) has the figures. A raw message has no JSON to parse, no key and no record of one. In their place it reads its socket's row and writes that of the streams.
+A raw message has no JSON to parse, no key and no record of one. In their place it reads its socket's row and writes that of the streams.
 
-The aim was at most a tenth more than a call. By the medians it is met, with one exception, but the rounds differ by more than that: single pairs for small messages were up to 26% dearer. **It is missed threefold for a TypeScript turn that asks for `openSockets()`,** because that turn cannot run in a batch. Sending a short list with the turn's inputs, as small cells are sent, should mend that, and was not built.
+The aim was at most a tenth more than a call. By the medians it is met, with one exception, but the rounds differ by more than that: single pairs for small messages were up to 26% dearer.
+
+At first a TypeScript turn that asked for `openSockets()` missed that threefold, because it could not run in a batch: it took 313, 281 and 179 µs, where a call that emits took 93, 87 and 76. The list is now one of the turn's inputs, as small cells are, for up to 120 sockets.
+In `bench/raw`, on three busy cores, such a message then took 104, 66 and 83 µs, and the call 104, 46 and 77. That is 1.07 times by the medians. `attachmentOf` still costs a trip, since nobody knows beforehand which socket a turn will ask about.
 
 ## How it was checked
 

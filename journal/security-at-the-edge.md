@@ -56,7 +56,7 @@ The price is that a crowd of signed-in readers costs the owner one turn each. We
 ## HTTP/2 reuses the handlers for HTTP/1.1
 
 Each stream gets the handlers of a connection with one request. So routes, checks, limits on memory and admission exist once, and cannot drift apart. Responses are still prepared as the bytes of HTTP/1.1, and for HTTP/2 their head is parsed again.
-That is wasteful, but it left the path that we benchmark untouched. The speed of HTTP/2 has not been measured.
+That is wasteful, but it left the path that we benchmark untouched. [The streams have since become cheaper](http2.md).
 
 The new fuzz target found a leak within its first 50,000 inputs. Netty's `Http2StreamFrameToHttpObjectCodec` allocates a buffer for a request's body before it parses the method, and does not release it if the method is malformed.
 Anyone could have used up an edge's direct memory that way, without a token. The target missed it at first except through Netty's sampling leak detector, because streams do not inherit the allocator that it watches. They now do, and we convert requests ourselves.
