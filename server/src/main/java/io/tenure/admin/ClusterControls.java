@@ -2,6 +2,7 @@ package io.tenure.admin;
 
 import io.tenure.wire.LogPosition;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** What any node tells of the whole cluster, and lets be done to it. Any thread may call it. */
@@ -40,6 +41,9 @@ public interface ClusterControls {
   Reachability reachability();
 
   CompletableFuture<Outcome> change(String node, Change change);
+
+  /** Done once the map has it. With an empty prefix, one that exists gains these regions. */
+  CompletableFuture<Outcome> declare(String jurisdiction, String prefix, List<String> regions);
 
   /** Done once the first shard has none of these shares. Until then, ask again after no answer. */
   CompletableFuture<Outcome> moveShares(int from, int to, BitSet shares);

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -58,6 +60,10 @@ public final class Rocks implements AutoCloseable {
       Executors.newSingleThreadExecutor(MergingThreads.FACTORY);
 
   final MergingThreads merging = new MergingThreads(smallMerges, largeMerges);
+
+  /** Held by the one table that is being rewritten for a {@link TableScrub}. */
+  final Lock scrubTurn = new ReentrantLock();
+
   final ReplayBudget replayBudget;
 
   final BufferBudget bufferBudget;
@@ -202,7 +208,7 @@ public final class Rocks implements AutoCloseable {
         .setAllowConcurrentMemtableWrite(false)
         // The defaults cost megabytes of memory and disk for each idle database.
         .setManifestPreallocationSize(64 * KIB)
-        .setMaxManifestFileSize(4 * MIB)
+        .setMaxManifestFileSize(Manifests.USUAL_BYTES)
         .setMaxFileOpeningThreads(1)
         // Otherwise the reader that is last to let go of merged files deletes them, on its loop.
         .setAvoidUnnecessaryBlockingIO(true)
