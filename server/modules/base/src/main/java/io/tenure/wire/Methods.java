@@ -8,8 +8,9 @@ public final class Methods {
   public static final String DELETE = "delete()";
 
   /**
-   * The same, and also drops its dead letters, and bars the restore of any earlier state. The
-   * result says whether it still has unfinished work with other objects, whose records stay.
+   * The same, and also drops its dead letters and its reasons for refusing messages and sockets,
+   * and bars the restore of any earlier state. The result counts its erasures, and says whether it
+   * still has unfinished work with other objects, whose records stay.
    */
   public static final String ERASE = "erase()";
 

@@ -3,6 +3,7 @@ package io.tenure.admin;
 import io.tenure.wire.LogPosition;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -51,7 +52,7 @@ public interface ClusterControls {
    * Has all that is left of these erased objects removed. Gives the round in which that will be
    * done, or nothing if the coordinator has not taken them in time.
    */
-  CompletableFuture<OptionalLong> purge(List<String> objects);
+  CompletableFuture<OptionalLong> purge(Map<String, Long> erasuresByObject);
 
   /** Empty if no coordinator answers. */
   CompletableFuture<Optional<ErasureStatus>> erasure(long round);

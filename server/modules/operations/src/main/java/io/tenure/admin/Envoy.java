@@ -185,9 +185,9 @@ public final class Envoy implements ClusterControls, Receiver {
   }
 
   @Override
-  public CompletableFuture<OptionalLong> purge(List<String> objects) {
-    Purge.Builder purge =
-        Purge.newBuilder().setId(ThreadLocalRandom.current().nextLong()).addAllObjects(objects);
+  public CompletableFuture<OptionalLong> purge(Map<String, Long> erasuresByObject) {
+    Purge.Builder purge = Purge.newBuilder().setId(ThreadLocalRandom.current().nextLong());
+    erasuresByObject.forEach((object, count) -> purge.addObjects(object).addErasures(count));
     return ask(Question.newBuilder().setWish(Wish.newBuilder().setPurge(purge)))
         .thenApply(
             answer -> answer.stream().mapToLong(it -> it.getWish().getPurgeRound()).findFirst());

@@ -71,7 +71,7 @@ public final class EraseCommand implements Callable<Integer> {
       List<String> unreached = new ArrayList<>(noWait ? List.of() : awaitEnd());
       for (String object : unfinished) {
         unreached.add(
-            "%s still has messages, effects, calls or raw sockets under way, and keeps their contents. Erase it again once they have ended."
+            "%s still has messages, effects, calls or raw sockets under way, and keeps their contents. Erase it again once they have ended. If it has had messages from over 4,096 objects, its reasons for refusing some may stay."
                 .formatted(object.replaceAll("\\p{Cntrl}", "?")));
       }
       return report(unreached);
@@ -135,7 +135,7 @@ public final class EraseCommand implements Callable<Integer> {
       System.out.println("Erased from every store, and from the archive if there is one.");
     }
     System.out.println(
-        "Earlier backups and exports, what the objects' code has logged, and what they have sent to others are yours to clear.");
+        "Earlier backups and exports, the hosts' logs, and what the objects have sent to others are yours to clear.");
     return unreached.isEmpty() ? 0 : 1;
   }
 }

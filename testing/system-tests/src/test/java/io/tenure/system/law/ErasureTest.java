@@ -100,8 +100,8 @@ class ErasureTest {
     operator.run(0, "backup", before);
 
     try (var others = new Posters("", "load", List.of(edge(), edge()))) {
-      Program erasing = operator.begin("erase", "patient/" + ann.name());
-      Patience.await("the deletion").until(() -> erasing.output().contains("Deleted 1 object"));
+      Program erasing = operator.begin("erase", "patient/" + ann.name(), "patient/specialist");
+      Patience.await("the deletion").until(() -> erasing.output().contains("Deleted 2 objects"));
       cluster.node("b-node-1").kill();
       cluster.restartTheDead();
       assertThat(Operator.finish(erasing, 0)).contains("Erased from every store");
@@ -117,6 +117,26 @@ class ErasureTest {
     assertThat(edge().insist(ann.get("whoIsIt")).value().asString()).isEmpty();
     aNewLifeOfTheNameCanBeRestored();
     whatItCannotReachIsNamed();
+  }
+
+  @Test
+  void theNameIsWrittenAgainBeforeThePurge_thoseCallsKeepTheirResults() {
+    start();
+    Call earlier = with(GONE, bob, "admit");
+    edge().insist(earlier);
+    Call erase = Call.of("POST", "/v1/admin/erasures").withBody("{\"objects\": [\"patient/bob\"]}");
+    // A round waits for the one before it.
+    edge().send(erase.withBody("{\"objects\": [\"patient/nobody\"]}")).value();
+    long round = edge().send(erase).value().get("round").asLong();
+    List<Call> later =
+        List.of(with(KEPT, bob, "admit"), with(KEPT, bob, "admit").withKey(Keys.opaque()));
+    later.forEach(call -> edge().insist(call).value());
+
+    Patience.await("the end of the purge")
+        .until(() -> edge().get("/v1/admin/erasures/" + round).value().get("waitingFor").isNull());
+
+    assertThat(edge().insist(earlier).body()).contains("key_expired");
+    later.forEach(call -> assertThat(edge().insist(call).value().asString()).isEqualTo(KEPT));
   }
 
   @Test
@@ -137,6 +157,7 @@ class ErasureTest {
     Call move = Call.of("POST", ann.adminPath() + "/move").withBody("{\"home\": \"b\"}");
     edge().insist(move.withKey("unused")).value();
     edge().insist(with(GONE, ann, "refer"));
+    edge().insist(with(GONE, ann, "dismiss")).value();
     Patience.await("the dead letter")
         .until(() -> edge().get(ann.adminPath() + "/dead-letters").body().contains(GONE));
     return admissions;

@@ -41,7 +41,11 @@ public final class Patient extends DurableObject {
   }
 
   public void refuse(String text) {
-    throw new Rejected("not taking patients");
+    throw new Rejected("no room for " + text);
+  }
+
+  public void dismiss(String text) {
+    closeSocket("no-such-socket", "discharged", text);
   }
 
   @ReadOnly

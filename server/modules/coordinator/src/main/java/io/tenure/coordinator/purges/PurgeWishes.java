@@ -47,6 +47,10 @@ public final class PurgeWishes {
   }
 
   private Optional<WishAnswer> consider(Purge wish, ClusterMap map) {
+    if (wish.getErasuresCount() != wish.getObjectsCount()) {
+      return Optional.of(
+          WishAnswer.newBuilder().setRefusal("each object needs its count of erasures").build());
+    }
     Optional<Purge> granted = grantedIn(map, wish.getId());
     int bytes =
         Stream.concat(map.getPurgesList().stream(), purges.values().stream())
@@ -79,7 +83,10 @@ public final class PurgeWishes {
               it ->
                   Purges.add(
                       next,
-                      Purge.newBuilder().setId(it.getId()).addAllObjects(it.getObjectsList())));
+                      Purge.newBuilder()
+                          .setId(it.getId())
+                          .addAllObjects(it.getObjectsList())
+                          .addAllErasures(it.getErasuresList())));
       map = next.build();
     }
     forget();

@@ -161,8 +161,12 @@ record RestoreRows(Turn turn) {
     }
   }
 
-  void noteErasure() {
-    put(head().toBuilder().setErasures(head().getErasures() + 1));
+  /** Returns how many the object has had now. */
+  long noteErasure() {
+    long count = head().getErasures() + 1;
+    put(head().toBuilder().setErasures(count));
+    turn.setErasures(count);
+    return count;
   }
 
   /** Takes the next step of a restore that is decided. */

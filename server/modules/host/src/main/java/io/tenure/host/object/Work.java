@@ -342,12 +342,18 @@ public sealed interface Work {
   record Erase() implements Work {
     @Override
     public Start prepare(Request request, Activation activation, Turn turn) {
-      boolean isUnfinished = UnfinishedWork.isIn(turn);
+      boolean isFinished = !UnfinishedWork.isIn(turn);
       var _ = new Delete().prepare(request, activation, turn);
       new DeadLetterRows(turn).removeAll();
-      new RestoreRows(turn).noteErasure();
-      return new Start.End(
-          new Outcome.Returned(ByteString.copyFromUtf8("{\"unfinished\":" + isUnfinished + "}")));
+      ClosedSockets.forgetAll(turn);
+      isFinished &= IncomingMessage.tryToForgetReasonsOfFailures(turn);
+      String result =
+          "{\"erasures\":"
+              + new RestoreRows(turn).noteErasure()
+              + ",\"unfinished\":"
+              + !isFinished
+              + "}";
+      return new Start.End(new Outcome.Returned(ByteString.copyFromUtf8(result)));
     }
   }
 

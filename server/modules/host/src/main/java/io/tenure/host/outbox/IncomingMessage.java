@@ -18,6 +18,7 @@ import io.tenure.wire.MessageId;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,8 @@ public final class IncomingMessage {
   private static final Logger log = LoggerFactory.getLogger(IncomingMessage.class);
   private static final Comparator<MessageId> ORDER =
       comparingLong(MessageId::getEpoch).thenComparingLong(MessageId::getNumber);
+
+  private static final int MOST_SENDERS_TO_ERASE = 4096;
 
   private final Messaging messaging;
   private final String receiver;
@@ -85,6 +88,22 @@ public final class IncomingMessage {
 
   public void record(Turn turn, Outcome outcome, Reply.Builder reply) {
     advance(turn, outcome instanceof Outcome.Returned ? reply.clearValue() : reply);
+  }
+
+  /**
+   * For an erasure. Each failure stays one, and says no more than this. Returns false if the object
+   * has had too many senders for one turn.
+   */
+  public static boolean tryToForgetReasonsOfFailures(Turn turn) {
+    var rows = new OutboxRows(turn).received(MOST_SENDERS_TO_ERASE + 1);
+    for (Map.Entry<ByteString, ByteString> row : rows) {
+      ChannelPosition stored = OutboxRows.parse(ChannelPosition.parser(), row.getValue());
+      ChannelPosition bare = new RecordedFailures(stored).withoutReasons();
+      if (!bare.equals(stored)) {
+        turn.put(row.getKey(), bare.toByteString());
+      }
+    }
+    return rows.size() <= MOST_SENDERS_TO_ERASE;
   }
 
   public OutboxAllowance outboxAllowance() {

@@ -1,5 +1,6 @@
 package io.tenure.host.outbox;
 
+import com.google.protobuf.ByteString;
 import io.tenure.wire.ChannelPosition;
 import io.tenure.wire.Envelope;
 import io.tenure.wire.FailedMessage;
@@ -42,6 +43,17 @@ record RecordedFailures(ChannelPosition position) {
     } else {
       next.setLastSettledFailure(position.getLastSettledFailure()).addAllEarlierFailures(failures);
     }
+  }
+
+  ChannelPosition withoutReasons() {
+    ByteString erased = ByteString.copyFromUtf8("its receiver has been erased since it failed");
+    ChannelPosition.Builder bare = position.toBuilder();
+    if (hasLastFailed()) {
+      bare.setFailure(Status.OBJECT_FAILED).setFailureDetail(erased);
+    }
+    bare.getEarlierFailuresBuilderList()
+        .forEach(it -> it.setStatus(Status.OBJECT_FAILED).setDetail(erased));
+    return bare.build();
   }
 
   private boolean hasLastFailed() {

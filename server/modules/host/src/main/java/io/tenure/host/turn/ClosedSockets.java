@@ -64,7 +64,14 @@ public record ClosedSockets(long after, long last, List<DirectMessage> closes) {
     long known = subscribe.hasKnownCloses() ? subscribe.getKnownCloses() : last;
     long after = Math.clamp(known, Math.max(0, last - MOST_KEPT), last);
     var rows = turn.range(keyOf(after + 1), keyOf(last + 1), MOST_KEPT, /* downwards= */ false);
-    return parse(after, last, rows.stream().map(Map.Entry::getValue).toList());
+    return parse(last - rows.size(), last, rows.stream().map(Map.Entry::getValue).toList());
+  }
+
+  /** Their count stays, so a room that has missed one dismisses all its sockets. */
+  public static void forgetAll(Turn turn) {
+    if (countIn(turn) > 0) {
+      turn.clear(keyOf(0), StateKeys.END);
+    }
   }
 
   public SavedCloses forLane(Address lane) {

@@ -14,6 +14,7 @@ import io.tenure.wire.StateKeys;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Where messages and effects lie among an object's keys. This is a stored format.
@@ -137,6 +138,12 @@ public record OutboxRows(TurnState state) {
 
   public void putReceivedFrom(String sender, ChannelPosition position) {
     state.put(keyOfReceivedFrom(sender), position.toByteString());
+  }
+
+  /** The rows of the first senders that have had a message's turn. */
+  public List<Map.Entry<ByteString, ByteString>> received(int limit) {
+    return state.range(
+        key(RECEIVED, ""), key((byte) (RECEIVED + 1), ""), limit, /* downwards= */ false);
   }
 
   public static ByteString keyOfReceivedFrom(String sender) {

@@ -41,6 +41,7 @@ final class RareTurnParts {
   boolean deletesObject;
   long skipsEventsThrough;
   boolean dropsEvents;
+  long erasures;
 
   /** How many of the events are those of earlier calls in the same transaction. */
   int adoptedEvents;
@@ -84,7 +85,7 @@ final class RareTurnParts {
       parts.setDeletesObject(deletesObject).addAllClears(clears);
       parts.setSkipsEventsThrough(skipsEventsThrough).setEmitsAfterDeletion(emitsAfterDeletion);
     }
-    parts.setDropsEvents(dropsEvents);
+    parts.setDropsEvents(dropsEvents).setErasures(erasures);
     return strikes == null ? parts : parts.setStrikes(strikes);
   }
 }

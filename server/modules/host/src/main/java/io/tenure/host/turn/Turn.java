@@ -296,6 +296,11 @@ public final class Turn implements TurnState {
     return rare.dropsEvents || rare.deletesObject;
   }
 
+  /** Makes the turn's deletion an erasure, with which the object has had so many. */
+  public void setErasures(long count) {
+    rare().erasures = count;
+  }
+
   /** Also uses up the event numbers up to this one. Such a turn must emit nothing. */
   public void deleteObjectAndSkipEventsThrough(long number) {
     deleteObject();

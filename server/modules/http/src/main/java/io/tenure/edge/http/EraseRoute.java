@@ -10,6 +10,7 @@ import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -70,17 +71,18 @@ record EraseRoute(ClusterControls cluster, HttpConnection client) {
   }
 
   private CompletableFuture<EncodedResponse> purge(Map<String, CompletableFuture<Result>> results) {
-    List<String> unfinished =
-        results.keySet().stream()
-            .filter(
-                it ->
-                    JsonMapper.shared()
-                        .readTree(results.get(it).join().value().toStringUtf8())
-                        .path("unfinished")
-                        .asBoolean())
-            .toList();
+    List<String> unfinished = new ArrayList<>();
+    Map<String, Long> erasures = new LinkedHashMap<>();
+    results.forEach(
+        (object, result) -> {
+          JsonNode said = JsonMapper.shared().readTree(result.join().value().toStringUtf8());
+          erasures.put(object, said.path("erasures").asLong());
+          if (said.path("unfinished").asBoolean()) {
+            unfinished.add(object);
+          }
+        });
     return cluster
-        .purge(List.copyOf(results.keySet()))
+        .purge(erasures)
         .thenApply(
             round ->
                 round.isPresent()

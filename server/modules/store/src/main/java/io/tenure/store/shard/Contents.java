@@ -35,6 +35,7 @@ final class Contents {
   void write(Commit commit, OpenLease lease) {
     if (commit.deletesObject()) {
       lease.lastEvent = Math.max(lease.lastEvent, commit.rare().getSkipsEventsThrough());
+      lease.erasures = Math.max(lease.erasures, commit.rare().getErasures());
       delete(lease);
     } else if (commit.rare().getDropsEvents()) {
       deleteEvents(lease);

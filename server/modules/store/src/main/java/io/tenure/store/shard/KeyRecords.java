@@ -82,6 +82,10 @@ final class KeyRecords {
 
   /** Stores the record, and notes on the lease what a host needs in order to skip lookups. */
   void add(CommitKey key, OpenLease lease) {
+    if (key.rest().getErasures() != lease.erasures) {
+      add(CommitKey.of(key.toRecord().toBuilder().setErasures(lease.erasures).build()), lease);
+      return;
+    }
     if (!key.rest().getMarkerKey().isEmpty()) {
       CallerKeys.markersOf(key.toRecord()).forEach(marker -> add(CommitKey.of(marker), lease));
     }
@@ -106,7 +110,11 @@ final class KeyRecords {
     if (keyMillis > presentMillis + KeyClockKeeper.windowMillis(clock)) {
       table.put(
           row.shareValue(
-              KeyRecord.newBuilder().setFiledMillis(presentMillis).build().toByteArray()));
+              KeyRecord.newBuilder()
+                  .setFiledMillis(presentMillis)
+                  .setErasures(lease.erasures)
+                  .build()
+                  .toByteArray()));
       fileMarked(lease.object(), key, presentMillis, /* isInOrder= */ true);
     } else {
       file(row, keyMillis, key, Math.abs(keyMillis - key.recordedMillis()) <= IN_ORDER_MILLIS);

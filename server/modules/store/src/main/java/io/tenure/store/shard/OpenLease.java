@@ -43,6 +43,7 @@ final class OpenLease {
   boolean hasLastingRows;
   long preparedSequence;
   int leavingTo;
+  long erasures;
 
   boolean isLoaded;
   boolean isChanged;
@@ -134,6 +135,7 @@ final class OpenLease {
       case Lease.OUTBOX_MILLIS_FIELD_NUMBER -> outboxMillis = value;
       case Lease.HAS_LASTING_ROWS_FIELD_NUMBER -> hasLastingRows = value != 0;
       case Lease.PREPARED_SEQUENCE_FIELD_NUMBER -> preparedSequence = value;
+      case Lease.ERASURES_FIELD_NUMBER -> erasures = value;
       case Lease.LEAVING_TO_FIELD_NUMBER -> leavingTo = (int) value;
       default -> {
         return false;
@@ -181,6 +183,7 @@ final class OpenLease {
     hasLastingRows = false;
     preparedSequence = 0;
     leavingTo = 0;
+    erasures = 0;
     smallState.size = 0;
     othersBytes = 0;
   }
@@ -208,6 +211,7 @@ final class OpenLease {
     addFlag(row, Lease.HAS_LASTING_ROWS_FIELD_NUMBER, hasLastingRows);
     addNumber(row, Lease.PREPARED_SEQUENCE_FIELD_NUMBER, preparedSequence);
     addNumber(row, Lease.LEAVING_TO_FIELD_NUMBER, Integer.toUnsignedLong(leavingTo));
+    addNumber(row, Lease.ERASURES_FIELD_NUMBER, erasures);
     row.add(others, 0, othersBytes);
   }
 

@@ -2,7 +2,9 @@ package io.tenure.store.shard;
 
 import com.google.protobuf.ByteString;
 import io.tenure.group.Machine;
+import io.tenure.group.Records;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Lease;
 import io.tenure.wire.ObjectNames;
 import io.tenure.wire.ObjectPiece;
@@ -11,9 +13,9 @@ import io.tenure.wire.PurgeState;
 import io.tenure.wire.RowChange;
 import io.tenure.wire.ShareTables;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /**
@@ -42,7 +44,10 @@ final class PurgeRound implements AutoCloseable {
   private final Machine.Parts parts;
   private final Purging purging;
   private final Moves moves;
-  private final Set<String> erased = new HashSet<>();
+
+  /** How often each object has been erased. */
+  private final Map<String, Long> erased = new HashMap<>();
+
   private final List<String> prefixes;
   private Step step = Step.BEGINNING;
 
@@ -67,7 +72,12 @@ final class PurgeRound implements AutoCloseable {
     this.resumeNanos = moves.nanoTime();
     map.getPurgesList().stream()
         .filter(purge -> purge.getRound() == round)
-        .forEach(purge -> erased.addAll(purge.getObjectsList()));
+        .forEach(
+            purge -> {
+              for (int i = 0; i < purge.getObjectsCount(); i++) {
+                erased.merge(purge.getObjects(i), purge.getErasures(i), Math::max);
+              }
+            });
   }
 
   void advance() {
@@ -90,7 +100,7 @@ final class PurgeRound implements AutoCloseable {
   private void takeNextStep() {
     switch (step) {
       case BEGINNING -> {
-        if (moves.ledger.transfers.isIdle() && erased.stream().noneMatch(this::isMoving)) {
+        if (moves.ledger.transfers.isIdle() && erased.keySet().stream().noneMatch(this::isMoving)) {
           step = Step.HANDING_ON;
           scan = prefixes.isEmpty() ? null : scanFor(this::hasLeft);
           // All that this leader has proposed so far is applied before the next step reads.
@@ -100,7 +110,7 @@ final class PurgeRound implements AutoCloseable {
       case HANDING_ON -> {
         step = Step.WITHDRAWING;
         boolean hasWork = !erased.isEmpty() || !prefixes.isEmpty();
-        scan = hasWork ? scanFor(it -> erased.contains(it) || hasLeft(it)) : null;
+        scan = hasWork ? scanFor(it -> erased.containsKey(it) || hasLeft(it)) : null;
         resumeNanos = moves.nanoTime() + (hasHandedOn ? BEFORE_WITHDRAWING_NANOS : 0);
       }
       case WITHDRAWING -> {
@@ -152,6 +162,7 @@ final class PurgeRound implements AutoCloseable {
   private void withdraw(List<ShareScan.Row> rows) {
     List<ByteString> keys =
         rows.stream()
+            .filter(row -> hasLeft(row.key().object()) || isFromBeforeErasure(row))
             .map(ShareScan.Row::contents)
             .filter(row -> !PurgeRules.isWithdrawn(row.getValue()))
             .map(RowChange::getKey)
@@ -161,6 +172,11 @@ final class PurgeRound implements AutoCloseable {
     } else {
       propose(purging.newCommand().addAllWithdrawn(keys).build());
     }
+  }
+
+  private boolean isFromBeforeErasure(ShareScan.Row row) {
+    KeyRecord record = Records.parse(KeyRecord.parser(), row.contents().getValue());
+    return record.getErasures() < erased.get(row.key().object());
   }
 
   private void propose(PurgeCommand next) {
