@@ -4,13 +4,13 @@ import com.google.protobuf.ByteString;
 import io.tenure.cluster.Layout;
 import io.tenure.host.hold.DeathNews;
 import io.tenure.host.hold.Holds;
-import io.tenure.net.WitnessLink;
+import io.tenure.net.ReporterLink;
 import io.tenure.wire.Death;
 import io.tenure.wire.Deaths;
 import io.tenure.wire.NodeAddresses;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.SavedDeaths;
-import io.tenure.wire.WitnessOrders;
+import io.tenure.wire.ReporterOrders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -39,7 +39,7 @@ final class DeathRecords {
   /** Both are null if no file could be made for the will. */
   private WillFiles wills;
 
-  private WitnessKeeper witness;
+  private ReporterKeeper reporter;
 
   /** The folder of certificates is null without TLS. */
   DeathRecords(NodeInfo self, Path file, Path tlsFolder) {
@@ -52,7 +52,7 @@ final class DeathRecords {
     will = drawUpWill(tlsFolder);
     will.noteAlive(System.currentTimeMillis());
     if (wills != null) {
-      // In a container the witness ends with the JVM, and only the next process finds the will.
+      // In a container the crash reporter ends with the JVM, and only the next process finds the will.
       wills.take(saved.getProcess()).ifPresent(it -> learn(it.death(), saved.getProcess()));
     }
     save();
@@ -72,9 +72,9 @@ final class DeathRecords {
       var files = new WillFiles(process);
       Will shared = WillFiles.map(files.own);
       wills = files;
-      witness =
-          new WitnessKeeper(
-              WitnessOrders.newBuilder()
+      reporter =
+          new ReporterKeeper(
+              ReporterOrders.newBuilder()
                   .setProcess(process)
                   .setNode(self.getId())
                   .setStartedMillis(System.currentTimeMillis())
@@ -89,15 +89,15 @@ final class DeathRecords {
     }
   }
 
-  /** Tells the witness of the other hosts. */
+  /** Tells the crash reporter of the other hosts. */
   void follow(Layout layout) {
-    if (witness != null) {
+    if (reporter != null) {
       List<String> hosts =
           DeathNews.firstToHear(layout, self.getId()).stream()
               .map(host -> layout.node(host.node()).orElseThrow().getAddress())
               .filter(NodeAddresses::isWellFormed)
               .toList();
-      witness.amend(it -> WitnessLink.address(it, self, layout.map().getCluster(), hosts));
+      reporter.amend(it -> ReporterLink.address(it, self, layout.map().getCluster(), hosts));
     }
   }
 

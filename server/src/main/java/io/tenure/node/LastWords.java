@@ -19,7 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Has a host that must end first mark in its {@link Will} whose code is to blame. Its {@link
- * Witness} tells the others, which hold that code back before its lease has run out here. The node
+ * CrashReporter} tells the others, which hold that code back before its lease has run out here. The node
  * takes no further part in its cluster meanwhile, since it can no longer be trusted. See
  * journal/holding-back.md.
  */
@@ -29,7 +29,7 @@ final class LastWords {
   /** In this time, code that is not in a long wait gets to its end or to a stop check. */
   private static final long SETTLING_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** A container ends with this process, and takes the witness with it. */
+  /** A container ends with this process, and takes the crash reporter with it. */
   private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
 
   private static final long PAUSE_NANOS = Duration.ofMillis(10).toNanos();

@@ -253,7 +253,7 @@ final class ReplicaRoles {
         .toList();
   }
 
-  /** Begins to hand over what it leads. The result says whether every heir has taken over. */
+  /** Begins to hand over what it leads. The result says whether every successor has taken over. */
   BooleanSupplier stopLeading() {
     replicas.stopLeading();
     Set<Integer> led = new HashSet<>();

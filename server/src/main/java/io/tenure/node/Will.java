@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /**
  * A table of the code that a host is running, in memory that outlives its process. The host writes
- * it, and its {@link Witness} or its next process reads it.
+ * it, and its {@link CrashReporter} or its next process reads it.
  */
 final class Will {
   /** What ends a process without a word mostly does so at once. An operator is slower. */
@@ -132,7 +132,7 @@ final class Will {
     return hasCause;
   }
 
-  /** The witness has done what it could, so the host need wait no longer. */
+  /** The crash reporter has done what it could, so the host need wait no longer. */
   void noteTold() {
     memory.put(IS_TOLD_AT, (byte) 1);
   }

@@ -53,8 +53,8 @@ final class RaftGroup {
 
   /** Whoever leads hands over. */
   void elect() {
-    ReplicaId heir = world.pick(voters);
-    replicas.values().forEach(replica -> replica.handOverTo(heir));
+    ReplicaId successor = world.pick(voters);
+    replicas.values().forEach(replica -> replica.handOverTo(successor));
   }
 
   void serves(SimNode node, long term) {

@@ -83,8 +83,8 @@ final class RaftReplica implements Log, Peers, Listener, Receiver {
     }
   }
 
-  void handOverTo(ReplicaId heir) {
-    after(0, () -> raft.handOverTo(heir, now()));
+  void handOverTo(ReplicaId successor) {
+    after(0, () -> raft.handOverTo(successor, now()));
   }
 
   private void tick() {

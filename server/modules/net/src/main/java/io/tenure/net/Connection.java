@@ -215,7 +215,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
           firstHello()
               .setTrafficClass(trafficClass.number)
               .setCallee(callee)
-              .setIsTrial(isOwnTrial())
+              .setIsPathTest(isOwnPathTest())
               .build());
     }
     scheduleTick();
@@ -358,8 +358,8 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       channel.close();
       return;
     }
-    boolean isTrial = isOwnTrial() || hello.getIsTrial();
-    if (!isTrial && !isTunnel() && transport.lossyRoutes.isHeldDown(hello.getNode().getId())) {
+    boolean isPathTest = isOwnPathTest() || hello.getIsPathTest();
+    if (!isPathTest && !isTunnel() && transport.lossyRoutes.isHeldDown(hello.getNode().getId())) {
       // Without a hello, so that the peer's attempt fails and it looks for a detour.
       channel.close();
       return;
@@ -376,9 +376,9 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     isPeerEstablished = hello.getIsEstablished();
     isPeerTrusted = isTrusted(hello.getNode());
     peerNewestFormat = PrefaceExchange.newestFormatOfPeer(channel);
-    if (isOwnTrial()) {
+    if (isOwnPathTest()) {
       transport.lossyRoutes.tried(peer, Sockets.packetCounts(channel));
-    } else if (!isTrial && transport.isPeer(hello)) {
+    } else if (!isPathTest && transport.isPeer(hello)) {
       Optional<String> objection = transport.objectionTo(hello);
       switch (objection.isPresent()
           ? IncarnationGuard.Verdict.DISMISSED
@@ -413,8 +413,8 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     }
   }
 
-  private boolean isOwnTrial() {
-    return Boolean.TRUE.equals(channel.attr(Transport.IS_TRIAL).get());
+  private boolean isOwnPathTest() {
+    return Boolean.TRUE.equals(channel.attr(Transport.IS_PATH_TEST).get());
   }
 
   private void noteCluster(Hello hello) {

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * seconds by a detour or a failover. Routers call this a hold-down.
  *
  * <p>While a peer is held down, this node has no direct connection with it, whichever end dials.
- * Once a second it opens a trial connection that carries only the hellos. Several in a row that
+ * Once a second it opens a test connection that carries only the hellos. Several in a row that
  * lose nothing end the hold-down.
  *
  * <p>A lossy route is better than none. So a peer is held down only while this node reaches a third
@@ -26,13 +26,13 @@ import org.slf4j.LoggerFactory;
  */
 final class LossyRoutes {
   private static final Logger log = LoggerFactory.getLogger(LossyRoutes.class);
-  private static final int CLEAN_TRIALS = 4;
+  private static final int CLEAN_TESTS = 4;
 
-  /** A peer that answers no trial for this long is simply cut off, or dead. */
+  /** A peer that answers no test for this long is simply cut off, or dead. */
   private static final int MOST_UNANSWERED_SECONDS = 60;
 
   private static final class HoldDown {
-    int cleanTrials;
+    int cleanTests;
     int unansweredSeconds;
   }
 
@@ -62,12 +62,12 @@ final class LossyRoutes {
     }
   }
 
-  /** The peer has answered the hello of a trial connection. */
+  /** The peer has answered the hello of a test connection. */
   void tried(String peer, PacketCounts counts) {
     HoldDown holdDown = held.get(peer);
     if (holdDown != null) {
       holdDown.unansweredSeconds = 0;
-      holdDown.cleanTrials = counts.lost() > 0 ? 0 : holdDown.cleanTrials + 1;
+      holdDown.cleanTests = counts.lost() > 0 ? 0 : holdDown.cleanTests + 1;
     }
   }
 
@@ -100,7 +100,7 @@ final class LossyRoutes {
 
   private void review(String peer) {
     HoldDown holdDown = held.get(peer);
-    if (holdDown.cleanTrials >= CLEAN_TRIALS
+    if (holdDown.cleanTests >= CLEAN_TESTS
         || ++holdDown.unansweredSeconds > MOST_UNANSWERED_SECONDS
         || !canDoWithout(peer)) {
       log.info("The route to {} is in use again", peer);
@@ -108,10 +108,10 @@ final class LossyRoutes {
     } else {
       var _ =
           transport
-              .dialTrial(peer)
+              .dialPathTest(peer)
               .exceptionally(
                   _ -> {
-                    holdDown.cleanTrials = 0;
+                    holdDown.cleanTests = 0;
                     return null;
                   });
     }

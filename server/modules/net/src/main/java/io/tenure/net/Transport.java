@@ -72,7 +72,7 @@ public final class Transport {
   static final AttributeKey<String> CALLEE = AttributeKey.valueOf("callee");
 
   /** Set on a connection that is dialled only to try its route. See {@link LossyRoutes}. */
-  static final AttributeKey<Boolean> IS_TRIAL = AttributeKey.valueOf("isTrial");
+  static final AttributeKey<Boolean> IS_PATH_TEST = AttributeKey.valueOf("isPathTest");
 
   public final Tally tally = new Tally();
   public final ClusterFilter clusters = new ClusterFilter();
@@ -301,11 +301,11 @@ public final class Transport {
    */
   public CompletableFuture<NodeInfo> meet(String address) {
     clusters.addSeed(address);
-    return connect(address, /* callee= */ "", TrafficClass.GENERAL, /* isTrial= */ false);
+    return connect(address, /* callee= */ "", TrafficClass.GENERAL, /* isPathTest= */ false);
   }
 
   private CompletableFuture<NodeInfo> connect(
-      String address, String callee, TrafficClass trafficClass, boolean isTrial) {
+      String address, String callee, TrafficClass trafficClass, boolean isPathTest) {
     var met = new CompletableFuture<NodeInfo>();
     new Bootstrap()
         .group(loop)
@@ -314,7 +314,7 @@ public final class Transport {
         .attr(TrafficClass.DIALLED_FOR, trafficClass)
         .attr(DIALLED_ADDRESS, address)
         .attr(CALLEE, callee)
-        .attr(IS_TRIAL, isTrial)
+        .attr(IS_PATH_TEST, isPathTest)
         .option(ChannelOption.ALLOCATOR, ScratchAllocator.INSTANCE)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
         .option(ChannelOption.WRITE_BUFFER_WATER_MARK, BUFFER)
@@ -335,7 +335,7 @@ public final class Transport {
     }
     NodeInfo node = nodes.get(peer);
     return node != null
-        ? connect(node.getAddress(), peer, trafficClass, /* isTrial= */ false)
+        ? connect(node.getAddress(), peer, trafficClass, /* isPathTest= */ false)
         : CompletableFuture.failedFuture(new UnknownHostException(peer));
   }
 
@@ -350,9 +350,9 @@ public final class Transport {
     return attempt;
   }
 
-  CompletableFuture<NodeInfo> dialTrial(String peer) {
+  CompletableFuture<NodeInfo> dialPathTest(String peer) {
     return connect(
-        nodes.get(peer).getAddress(), peer, TrafficClass.CHECKPOINTS, /* isTrial= */ true);
+        nodes.get(peer).getAddress(), peer, TrafficClass.CHECKPOINTS, /* isPathTest= */ true);
   }
 
   Hello hello() {
@@ -480,7 +480,7 @@ public final class Transport {
       protected void initChannel(Channel channel) {
         handshakes.install(channel, met);
         if (met == null) {
-          channel.pipeline().addLast(new WitnessIntake(Transport.this));
+          channel.pipeline().addLast(new ReporterIntake(Transport.this));
         }
         channel
             .pipeline()

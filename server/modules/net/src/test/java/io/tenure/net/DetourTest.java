@@ -285,7 +285,7 @@ class DetourTest {
   }
 
   @Test
-  void aRouteLosesHalfItsPackets_messagesGoRound_untilTrialsLoseNone() throws Exception {
+  void aRouteLosesHalfItsPackets_messagesGoRound_untilPathTestsLoseNone() throws Exception {
     Node a = start("a");
     Node b = start("b");
     Node relay = start("relay", Role.STORE);
@@ -358,7 +358,7 @@ class DetourTest {
     return loop.submit(() -> node.transport.lossyRoutes.isHeldDown(peer)).get();
   }
 
-  /** Loopback loses nothing, so this speaks for the kernel, of connections and of trials. */
+  /** Loopback loses nothing, so this speaks for the kernel, of connections and of path tests. */
   private Future<?> losePackets(Node from, String to) {
     Runnable report =
         () -> {

@@ -24,7 +24,7 @@ import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Role;
-import io.tenure.wire.WitnessOrders;
+import io.tenure.wire.ReporterOrders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -294,7 +294,7 @@ class MutualTlsTest {
   }
 
   @Test
-  void aWitnessReportsADeath_isHeardOnlyWithAHostsCertificateAndOfThisCluster() throws Exception {
+  void aCrashReporterReportsADeath_isHeardOnlyWithAHostsCertificateAndOfThisCluster() throws Exception {
     target.register(Address.deathNews("store"), (_, message) -> received.add(message));
     NodeInfo host = node("host", Role.HOST);
     String hosts = issue(authority, host, DAY).toString();
@@ -311,10 +311,10 @@ class MutualTlsTest {
 
   private void report(long process, NodeInfo dead, String cluster, String tlsFolder)
       throws InterruptedException {
-    var orders = WitnessOrders.newBuilder().setTlsFolder(tlsFolder);
-    new WitnessLink(tlsFolder)
+    var orders = ReporterOrders.newBuilder().setTlsFolder(tlsFolder);
+    new ReporterLink(tlsFolder)
         .tell(
-            WitnessLink.address(orders, dead, cluster, List.of(store.getAddress())).build(),
+            ReporterLink.address(orders, dead, cluster, List.of(store.getAddress())).build(),
             Death.newBuilder().setProcess(process).build());
   }
 

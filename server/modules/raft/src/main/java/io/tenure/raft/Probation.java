@@ -5,7 +5,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Keeps the lead of any group from going to a node that has handed one over because it was slow,
- * until its {@link Errands} have long been about as quick as its heir's were. A follower has less
+ * until its {@link Errands} have long been about as quick as its successor's were. A follower has less
  * to do, and may look well within a quota that is too small for a leader. So each relapse doubles
  * the time.
  *
@@ -23,18 +23,18 @@ public final class Probation {
   /** 0 unless it is on probation. */
   private long slowErrandNanos;
 
-  private long heirsErrandNanos;
+  private long successorsErrandNanos;
   private long lengthNanos;
   private long endsNanos;
   private long setBackNanos;
 
-  synchronized void begin(long errandNanos, long heirsErrandNanos, long nowNanos) {
+  synchronized void begin(long errandNanos, long successorsErrandNanos, long nowNanos) {
     if (!isOn()) {
       boolean isRelapse = lengthNanos > 0 && nowNanos - endsNanos < LONGEST_NANOS;
       lengthNanos = isRelapse ? Math.min(2 * lengthNanos, LONGEST_NANOS) : FIRST_NANOS;
     }
     this.slowErrandNanos = errandNanos;
-    this.heirsErrandNanos = heirsErrandNanos;
+    this.successorsErrandNanos = successorsErrandNanos;
     endsNanos = nowNanos + lengthNanos;
     setBackNanos = nowNanos;
   }
@@ -54,7 +54,7 @@ public final class Probation {
       return;
     }
     long nanos = errandNanos.getAsLong();
-    if (nanos > 0 && !Errands.isFarSlower(nanos, heirsErrandNanos)) {
+    if (nanos > 0 && !Errands.isFarSlower(nanos, successorsErrandNanos)) {
       slowErrandNanos = nowNanos - endsNanos >= 0 ? 0 : slowErrandNanos;
     } else if (nowNanos - setBackNanos >= MOMENT_NANOS) {
       long leftNanos = Math.max(0, endsNanos - nowNanos) + SETBACK_NANOS;

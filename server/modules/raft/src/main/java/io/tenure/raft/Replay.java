@@ -7,7 +7,7 @@ import java.time.Duration;
  * lead over, so an operator should not stop its peer. It does no I/O and reads no clock.
  */
 final class Replay {
-  /** As far behind as a leader lets its heir be. */
+  /** As far behind as a leader lets its successor be. */
   private static final long CLOSE_ENOUGH_NANOS = Duration.ofSeconds(1).toNanos();
 
   private long goalIndex = -1;

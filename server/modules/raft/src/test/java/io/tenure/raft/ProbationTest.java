@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
 
-/** The replica hands over when its errands take 400 ms, and its heir's 20. */
+/** The replica hands over when its errands take 400 ms, and its successor's 20. */
 class ProbationTest {
   private static final long MILLI = 1_000_000;
 
@@ -30,7 +30,7 @@ class ProbationTest {
   }
 
   @Test
-  void allDisksOfTheClusterAreSlow_beingNearlyAsQuickAsTheHeirIsEnough() {
+  void allDisksOfTheClusterAreSlow_beingNearlyAsQuickAsTheSuccessorIsEnough() {
     assertThat(secondsOfAProbationAt(50)).isEqualTo(10);
   }
 

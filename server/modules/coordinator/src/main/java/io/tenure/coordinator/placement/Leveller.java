@@ -111,9 +111,9 @@ public final class Leveller {
     Seats seats = moves.seatsOf(group);
     String leader = group.getMembers(0);
     if (workforce.millisTo(group.getHome(), leader) == 0) {
-      String heir = seats.leaderIn(group.getHome());
-      if (seats.wouldLevelLeaders(leader, heir)) {
-        move(group, leader, heir);
+      String successor = seats.leaderIn(group.getHome());
+      if (seats.wouldLevelLeaders(leader, successor)) {
+        move(group, leader, successor);
       }
     }
   }

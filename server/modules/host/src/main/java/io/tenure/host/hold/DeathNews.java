@@ -40,7 +40,7 @@ public final class DeathNews implements Receiver {
     context.loop().every(INTERVAL, this::passOn);
   }
 
-  /** Whom a dying host's witness tells. Those that may take over its objects come first. */
+  /** Whom a dying host's crash reporter tells. Those that may take over its objects come first. */
   public static List<Address> firstToHear(Layout layout, String dying) {
     Set<String> heirs =
         layout.groups(Group.Kind.SHARD).stream()

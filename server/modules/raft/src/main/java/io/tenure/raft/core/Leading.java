@@ -15,7 +15,7 @@ import java.util.Set;
  */
 final class Leading {
   /** A peer that is told to stand once it has the log up to this index. */
-  private record Heir(ReplicaId peer, long index, long begunNanos) {}
+  private record Successor(ReplicaId peer, long index, long begunNanos) {}
 
   final Feeds feeds;
   private final Seat seat;
@@ -30,10 +30,10 @@ final class Leading {
   private VoterChange change;
 
   /** Null unless it is handing over. */
-  private Heir heir;
+  private Successor successor;
 
-  private boolean isHeirToldEarly;
-  private boolean isHeirTold;
+  private boolean isSuccessorToldEarly;
+  private boolean isSuccessorTold;
   private boolean isShut;
 
   Leading(Seat seat, Canvass election, long nowNanos) {
@@ -52,7 +52,7 @@ final class Leading {
         .forEach(feed -> feed.searchFrom(election.grants.get(feed.peer)));
   }
 
-  /** Whether it has shut its log, so that an heir can have all of it. */
+  /** Whether it has shut its log, so that a successor can have all of it. */
   boolean isShut() {
     return isShut;
   }
@@ -108,9 +108,9 @@ final class Leading {
   boolean urgeToStand(ReplicaId peer, long nowNanos) {
     boolean isPossible = !isShut && voters().include(peer) && !peer.equals(seat.self());
     if (isPossible) {
-      heir = new Heir(peer, log.lastIndex(), nowNanos);
-      isHeirToldEarly = false;
-      isHeirTold = false;
+      successor = new Successor(peer, log.lastIndex(), nowNanos);
+      isSuccessorToldEarly = false;
+      isSuccessorTold = false;
     }
     return isPossible;
   }
@@ -128,8 +128,8 @@ final class Leading {
   }
 
   void beat(long nowNanos) {
-    if (heir != null && nowNanos - heir.begunNanos >= seat.electionNanos()) {
-      heir = null;
+    if (successor != null && nowNanos - successor.begunNanos >= seat.electionNanos()) {
+      successor = null;
       isShut = false;
     }
     if (change != null && change.waitsForASilentNewcomer(feeds, nowNanos)) {
@@ -149,11 +149,11 @@ final class Leading {
     }
     long waitNanos = Raft.NEVER;
     for (Feed feed : feeds.all) {
-      boolean isHeir = heir != null && heir.peer.equals(feed.peer);
-      long intervalNanos = isHeir ? 0 : Slack.sendIntervalNanos(feed, feeds.all, voters());
+      boolean isSuccessor = successor != null && successor.peer.equals(feed.peer);
+      long intervalNanos = isSuccessor ? 0 : Slack.sendIntervalNanos(feed, feeds.all, voters());
       waitNanos = Math.min(waitNanos, feed.send(lastIndexFor(feed.peer), intervalNanos, nowNanos));
-      if (isHeir && !isHeirTold) {
-        tellHeirIfDue(feed, nowNanos);
+      if (isSuccessor && !isSuccessorTold) {
+        tellSuccessorIfDue(feed, nowNanos);
       }
     }
     return waitNanos;
@@ -161,15 +161,15 @@ final class Leading {
 
   /**
    * The word travels right behind the last entries, so a leader that is slow or far away need not
-   * wait for their acknowledgement. If they were lost the heir ignores it, and is told again.
+   * wait for their acknowledgement. If they were lost the successor ignores it, and is told again.
    */
-  private void tellHeirIfDue(Feed feed, long nowNanos) {
-    if (feed.savedIndex >= heir.index) {
-      isHeirTold = true;
+  private void tellSuccessorIfDue(Feed feed, long nowNanos) {
+    if (feed.savedIndex >= successor.index) {
+      isSuccessorTold = true;
       tellToStand(feed.peer, nowNanos);
-    } else if (!isHeirToldEarly && feed.hasSent(heir.index)) {
-      isHeirToldEarly = true;
-      var last = new Position(log.outline.termAt(heir.index), heir.index);
+    } else if (!isSuccessorToldEarly && feed.hasSent(successor.index)) {
+      isSuccessorToldEarly = true;
+      var last = new Position(log.outline.termAt(successor.index), successor.index);
       Call.Builder word = seat.newCall(Call.Kind.STAND_NOW).setPrevious(last.toLogEnd());
       seat.mail().call(feed.peer, word.setHasEntries(true), nowNanos);
     }

@@ -188,7 +188,7 @@ public final class Storm implements LongFunction<Map<String, Integer>> {
         .map(Map.Entry::getKey)
         .sorted()
         .findFirst()
-        .ifPresent(heir -> raft.urgeToStand(heir, circle.nowNanos));
+        .ifPresent(successor -> raft.urgeToStand(successor, circle.nowNanos));
   }
 
   private void command(Raft raft) {

@@ -9,7 +9,7 @@ import io.tenure.wire.Deaths;
 import io.tenure.wire.FrameKinds;
 import io.tenure.wire.Hello;
 import io.tenure.wire.NodeInfo;
-import io.tenure.wire.WitnessOrders;
+import io.tenure.wire.ReporterOrders;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -27,11 +27,11 @@ import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 
 /**
- * How the witness of a dead host reaches the others. It opens a connection as its host would have,
- * with the same certificate, and a {@link WitnessIntake} takes its one message. It does without
+ * How the crash reporter of a dead host reaches the others. It opens a connection as its host would have,
+ * with the same certificate, and a {@link ReporterIntake} takes its one message. It does without
  * Netty and {@link Frame}, which would take it longer to load than a failover takes.
  */
-public final class WitnessLink {
+public final class ReporterLink {
   private static final int LONGEST_MILLIS = 3000;
   private static final char[] NO_PASSWORD = {};
 
@@ -41,17 +41,17 @@ public final class WitnessLink {
   private volatile SSLContext tls;
 
   /** The folder is empty for a node without TLS. */
-  public WitnessLink(String tlsFolder) {
+  public ReporterLink(String tlsFolder) {
     this.tlsFolder = tlsFolder;
     readCredentials();
   }
 
-  /** For the host: adds to the orders how the witness is to greet these addresses. */
-  public static WitnessOrders.Builder address(
-      WitnessOrders.Builder orders, NodeInfo self, String cluster, List<String> addresses) {
+  /** For the host: adds to the orders how the crash reporter is to greet these addresses. */
+  public static ReporterOrders.Builder address(
+      ReporterOrders.Builder orders, NodeInfo self, String cluster, List<String> addresses) {
     String preface = Preface.ofThisBuild(self.getId(), !orders.getTlsFolder().isEmpty()).line();
     Hello.Builder hello = Hello.newBuilder().setNode(self).setCluster(cluster).setPreface(preface);
-    orders.setPreface(preface).setHello(hello.setIsWitness(true).build().toByteString());
+    orders.setPreface(preface).setHello(hello.setIsCrashReporter(true).build().toByteString());
     orders.clearHosts();
     for (InetSocketAddress address : addresses.stream().map(Sockets::parse).toList()) {
       orders.addHostsBuilder().setName(address.getHostString()).setPort(address.getPort());
@@ -85,7 +85,7 @@ public final class WitnessLink {
   }
 
   /** Tells all the hosts at once, and returns when they have heard or within three seconds. */
-  public void tell(WitnessOrders orders, Death death) throws InterruptedException {
+  public void tell(ReporterOrders orders, Death death) throws InterruptedException {
     readCredentials();
     if (!tlsFolder.isEmpty() && tls == null) {
       return;
@@ -101,7 +101,7 @@ public final class WitnessLink {
     }
   }
 
-  private void call(WitnessOrders.Host host, WitnessOrders orders, byte[] news) {
+  private void call(ReporterOrders.Host host, ReporterOrders orders, byte[] news) {
     try (var plain = new Socket(Proxy.NO_PROXY)) {
       plain.connect(new InetSocketAddress(host.getName(), host.getPort()), LONGEST_MILLIS);
       plain.setSoTimeout(LONGEST_MILLIS);

@@ -1,6 +1,6 @@
 package io.tenure.node;
 
-import io.tenure.wire.WitnessOrders;
+import io.tenure.wire.ReporterOrders;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
@@ -11,9 +11,9 @@ import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a {@link Witness} running beside this host, and gives it its orders. */
-final class WitnessKeeper {
-  private static final Logger log = LoggerFactory.getLogger(WitnessKeeper.class);
+/** Keeps a {@link CrashReporter} running beside this host, and gives it its orders. */
+final class ReporterKeeper {
+  private static final Logger log = LoggerFactory.getLogger(ReporterKeeper.class);
 
   private static final Duration LOOK_INTERVAL = Duration.ofMillis(100);
   private static final Duration RESTART_PAUSE = Duration.ofSeconds(10);
@@ -22,32 +22,32 @@ final class WitnessKeeper {
   private static final Set<String> JVM_VARIABLES =
       Set.of("JDK_JAVA_OPTIONS", "JAVA_TOOL_OPTIONS", "_JAVA_OPTIONS");
 
-  private volatile WitnessOrders orders;
+  private volatile ReporterOrders orders;
 
-  WitnessKeeper(WitnessOrders first) {
+  ReporterKeeper(ReporterOrders first) {
     orders = first;
-    Thread.ofPlatform().name("witness").daemon().start(this::keep);
+    Thread.ofPlatform().name("crash-reporter").daemon().start(this::keep);
   }
 
-  /** This never waits for the witness. */
-  synchronized void amend(UnaryOperator<WitnessOrders.Builder> change) {
+  /** This never waits for the crash reporter. */
+  synchronized void amend(UnaryOperator<ReporterOrders.Builder> change) {
     orders = change.apply(orders.toBuilder()).build();
   }
 
   private void keep() {
     while (true) {
       try {
-        Process witness = start();
-        WitnessOrders given = null;
+        Process reporter = start();
+        ReporterOrders given = null;
         do {
           if (!orders.equals(given)) {
             given = orders;
-            given.writeDelimitedTo(witness.getOutputStream());
-            witness.getOutputStream().flush();
+            given.writeDelimitedTo(reporter.getOutputStream());
+            reporter.getOutputStream().flush();
           }
-        } while (!witness.waitFor(LOOK_INTERVAL));
+        } while (!reporter.waitFor(LOOK_INTERVAL));
       } catch (IOException | InterruptedException e) {
-        log.warn("This host has no witness to report a crash: {}", e.toString());
+        log.warn("This host has no crash reporter: {}", e.toString());
       }
       LockSupport.parkNanos(RESTART_PAUSE.toNanos());
     }
@@ -66,7 +66,7 @@ final class WitnessKeeper {
             "--sun-misc-unsafe-memory-access=allow",
             "-cp",
             System.getProperty("java.class.path"),
-            Witness.class.getName());
+            CrashReporter.class.getName());
     program.environment().keySet().removeAll(JVM_VARIABLES);
     return program.redirectOutput(Redirect.DISCARD).redirectError(Redirect.INHERIT).start();
   }

@@ -2,9 +2,9 @@ package io.tenure.node;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tenure.net.WitnessLink;
+import io.tenure.net.ReporterLink;
 import io.tenure.wire.Death;
-import io.tenure.wire.WitnessOrders;
+import io.tenure.wire.ReporterOrders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -18,21 +18,21 @@ import java.util.concurrent.CountDownLatch;
  * ends. A host that has crashed or has no memory left can say nothing itself. Orders come on the
  * standard input, which the kernel closes when the host ends.
  */
-public final class Witness {
+public final class CrashReporter {
   /** A host that has failed waits for this process, which looks for that so often. */
   private static final long LOOK_MILLIS = 100;
 
   private static final long GRACE_MILLIS = 4000;
 
   private final Will will;
-  private final WitnessLink link;
+  private final ReporterLink link;
   private final CountDownLatch hostsEnd = new CountDownLatch(1);
-  private volatile WitnessOrders orders;
+  private volatile ReporterOrders orders;
 
-  private Witness(WitnessOrders first) throws IOException {
+  private CrashReporter(ReporterOrders first) throws IOException {
     orders = first;
     will = WillFiles.map(Path.of(first.getWillFile()));
-    link = new WitnessLink(first.getTlsFolder());
+    link = new ReporterLink(first.getTlsFolder());
   }
 
   public static void main(String[] args) throws IOException, InterruptedException {
@@ -42,9 +42,9 @@ public final class Witness {
         .addShutdownHook(
             new Thread(() -> done.completeOnTimeout(null, GRACE_MILLIS, MILLISECONDS).join()));
     try {
-      WitnessOrders first = nextOrders();
+      ReporterOrders first = nextOrders();
       if (first != null) {
-        new Witness(first).watch();
+        new CrashReporter(first).watch();
       }
     } catch (NoSuchFileException _) {
       // The host has already stopped in order, and removed its will.
@@ -54,16 +54,16 @@ public final class Witness {
   }
 
   /** Null once the host has ended. */
-  private static WitnessOrders nextOrders() {
+  private static ReporterOrders nextOrders() {
     try {
-      return WitnessOrders.parseDelimitedFrom(System.in);
+      return ReporterOrders.parseDelimitedFrom(System.in);
     } catch (IOException _) {
       return null;
     }
   }
 
   private void followOrders() {
-    for (WitnessOrders next = nextOrders(); next != null; next = nextOrders()) {
+    for (ReporterOrders next = nextOrders(); next != null; next = nextOrders()) {
       orders = next;
     }
     hostsEnd.countDown();

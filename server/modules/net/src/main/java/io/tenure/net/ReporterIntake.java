@@ -7,31 +7,31 @@ import io.tenure.wire.Deaths;
 import io.tenure.wire.Hello;
 
 /**
- * Takes the one message of a {@link WitnessLink}, after the checks that any peer has to pass. Such
+ * Takes the one message of a {@link ReporterLink}, after the checks that any peer has to pass. Such
  * a caller gets no link, and makes no claim to its host's id. For others, this leaves the pipeline.
  */
-final class WitnessIntake extends ChannelInboundHandlerAdapter {
+final class ReporterIntake extends ChannelInboundHandlerAdapter {
   private final Transport transport;
 
-  /** Null until the caller has said that it is a witness. */
-  private Hello witness;
+  /** Null until the caller has said that it is a crash reporter. */
+  private Hello reporter;
 
-  WitnessIntake(Transport transport) {
+  ReporterIntake(Transport transport) {
     this.transport = transport;
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     var frame = (Frame) message;
-    if (witness != null) {
+    if (reporter != null) {
       if (frame.message() instanceof Deaths deaths
-          && witness.getCluster().equals(transport.hello().getCluster())) {
-        Address from = Address.deathNews(witness.getNode().getId());
+          && reporter.getCluster().equals(transport.hello().getCluster())) {
+        Address from = Address.deathNews(reporter.getNode().getId());
         transport.deliver(from, new Frame(from.mailbox(), from.mailbox(), deaths));
       }
       context.close();
-    } else if (frame.message() instanceof Hello hello && hello.getIsWitness()) {
-      witness = hello;
+    } else if (frame.message() instanceof Hello hello && hello.getIsCrashReporter()) {
+      reporter = hello;
     } else {
       context.pipeline().remove(this);
       context.fireChannelRead(frame);
