@@ -2,25 +2,13 @@
 //   the CPU for long. It keeps a third of the objects, and edges refuse their calls for good.
 // Should: its idle neighbours take objects over, and within a minute no write waits 2 s.
 // Needs four cores.
-const { spawn } = require("child_process");
-const { check, defect, children, say, Cluster } = require("../lib");
+const { check, defect, say, Cluster } = require("../lib");
 const { RTT, confine } = require("../lib/outage");
-const { Load, watch, metrics } = require("./lib/load");
+const { watch, metrics } = require("./lib/load");
+const { throttle, steadyPosts } = require("./lib/slow-host");
 
 const RATE = 9000;
 const OBJECTS = 6000;
-const BODY = JSON.stringify({ text: "x".repeat(200) });
-
-/** Lets the process run for about 1 ms in every 20, which is too often for it to count as starved. */
-function throttle(pid) {
-  const program = `
-    const nap = (ms) => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, ms);
-    for (;;) {
-      process.kill(${pid}, "SIGSTOP"); nap(18);
-      process.kill(${pid}, "SIGCONT"); nap(1.5);
-    }`;
-  children.push(spawn(process.execPath, ["-e", program], { stdio: "ignore" }));
-}
 
 check(async () => {
   const layout = {
@@ -33,19 +21,19 @@ check(async () => {
   };
   const flags = ["--partitions", "3", "--warm-up=false", "--cores", "1", ...RTT];
   const { a, a1, a2, a3 } = await Cluster.start(layout, { flags, heap: "1g" });
-  const name = (i) => `chat/o${i % OBJECTS}/post`;
-  const seen = new Set();
-  const onAck = (call, text) => {
-    if (seen.size === seen.add(`${call} ${text}`).size) defect(`${call} gave ${text} twice`);
-  };
-  await new Load(a, 1000, { body: BODY, onAck }).flat(name, 200000);
-  const load = new Load(a, 40000, { body: BODY, onAck }).steady(RATE, name);
+  const load = await steadyPosts(a, {
+    objects: OBJECTS,
+    warmUpPosts: 200000,
+    mostOpen: 40000,
+    rate: RATE,
+  });
   await watch(10, { load }, [a, a1, a2]);
 
   say("a1 runs for 1 ms in every 20");
   const slowSince = Date.now();
   confine(a1, [0]);
-  throttle(a1.child.pid);
+  // It runs too often to count as starved.
+  throttle(a1.child.pid, { stopMs: 18, runMs: 1.5 });
   await watch(60, { load }, [a, a2, a3]);
   if (load.longest(slowSince) < 1) throw new Error("a1 kept up");
   const since = Date.now();
