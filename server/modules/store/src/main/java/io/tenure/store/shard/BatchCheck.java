@@ -3,20 +3,18 @@ package io.tenure.store.shard;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import io.tenure.legacy.NarrowCheck;
 import io.tenure.wire.Batch;
 import io.tenure.wire.ChannelPosition;
 import io.tenure.wire.Commit;
 import io.tenure.wire.CommitKey;
-import io.tenure.wire.DeadLetterHead;
 import io.tenure.wire.Entry;
 import io.tenure.wire.KeyRange;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Lengths;
-import io.tenure.wire.Operation;
 import io.tenure.wire.Operations;
 import io.tenure.wire.Operations.Step;
-import io.tenure.wire.OutboxHead;
 import io.tenure.wire.OutboxItem;
 import io.tenure.wire.RareParts;
 import io.tenure.wire.StateKeys;
@@ -34,8 +32,7 @@ import java.util.function.Predicate;
  * what is once in the log is applied by every replica, and again after every restart.
  *
  * <p>There are two checks. The leader makes the strict one before it logs a batch, and that one may
- * change from version to version. Every replica makes the narrow one as it applies a batch. That
- * one must never change, or replicas of two versions would come to different states.
+ * change from version to version. Every replica makes the {@link NarrowCheck} as it applies one.
  */
 final class BatchCheck {
   /** A turn's writes, result and messages fit, and the log entry still fits into a frame. */
@@ -106,46 +103,9 @@ final class BatchCheck {
     return true;
   }
 
-  /**
-   * The narrow check, for logs that were written before there was a strict one. It fails only a
-   * batch that no earlier version could apply. It passes one with an operation of a later version,
-   * which has to stop the replica, because other replicas may have applied it.
-   */
-  static boolean canBeApplied(List<Step> steps) {
-    return all(steps, BatchCheck::canBeApplied)
-        || steps.stream().map(Step::other).anyMatch(BatchCheck::isOfALaterVersion);
-  }
-
-  private static boolean isOfALaterVersion(Operation operation) {
-    return hasNoKind(operation) && !operation.getUnknownFields().asMap().isEmpty();
-  }
-
-  private static boolean hasNoKind(Operation operation) {
-    return operation.getKindCase() == Operation.KindCase.KIND_NOT_SET;
-  }
-
-  private static boolean canBeApplied(Step step) {
-    return step.isCommit()
-        ? all(step.commit().systemWrites(), BatchCheck::canBeIndexed)
-        : !hasNoKind(step.other());
-  }
-
-  /** The {@link AlarmIndex} and the {@link DeadLetterIndex} read these rows. */
-  private static boolean canBeIndexed(Entry write) {
-    ByteString key = write.getKey();
-    ByteString value = write.getValue();
-    if (key.equals(StateKeys.ALARMS)) {
-      return !write.hasValue() || value.size() >= Long.BYTES;
-    }
-    if (key.equals(StateKeys.DEAD_LETTER_HEAD)) {
-      return holds(value, DeadLetterHead.parser(), _ -> true);
-    }
-    return !key.equals(StateKeys.OUTBOX_HEAD) || holds(value, OutboxHead.parser(), _ -> true);
-  }
-
   private static boolean mayBeLogged(Step step) {
     if (!step.isCommit()) {
-      return !hasNoKind(step.other()) && Lengths.fits(step.object());
+      return !NarrowCheck.hasNoKind(step.other()) && Lengths.fits(step.object());
     }
     Commit commit = step.commit();
     RareParts rare = commit.rare();
@@ -175,7 +135,7 @@ final class BatchCheck {
   /** The object's next host reads the lasting rows on its loop, and not in a turn. */
   private static boolean mayBeLogged(Entry write) {
     ByteString key = write.getKey();
-    if (key.startsWith(StateKeys.END) || !canBeIndexed(write)) {
+    if (key.startsWith(StateKeys.END) || !NarrowCheck.canBeIndexed(write)) {
       return false;
     }
     return switch (key.byteAt(0)) {

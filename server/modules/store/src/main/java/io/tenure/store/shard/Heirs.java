@@ -3,6 +3,7 @@ package io.tenure.store.shard;
 import com.google.protobuf.ByteString;
 import io.tenure.group.Records;
 import io.tenure.kv.Table;
+import io.tenure.legacy.OrphanShares;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.HeirTable;
 import io.tenure.wire.Lease;
@@ -25,9 +26,8 @@ import java.util.TreeMap;
  * it may run the object before its claim is logged. A share never covers a lease that a living
  * tenancy holds. {@code testing/models/standing.pml} checks these rules.
  *
- * <p>Old log entries may grant a weaker kind of share, which covers only <em>orphans</em>: leases
- * whose tenancy ended without releasing them. Those shares are kept in the tenancy's own record. A
- * share has an heir of one kind or the other, and never both.
+ * <p>Old log entries may grant {@link OrphanShares} instead. A share has an heir of one kind or the
+ * other, and never both.
  */
 final class Heirs {
   private static final class Heir {
@@ -118,9 +118,8 @@ final class Heirs {
   /** Only for an old log entry, in which a host has won an orphan in a share that has no heir. */
   void takeOrphans(long tenancy, String object) {
     if (vacant.get(Shares.of(object))) {
-      BitSet shares = Shares.decode(tenancies.find(tenancy).getShares());
-      shares.set(Shares.of(object));
-      tenancies.setShares(tenancy, Shares.encode(shares));
+      ByteString held = tenancies.find(tenancy).getShares();
+      tenancies.setShares(tenancy, OrphanShares.afterWinning(object, held));
       reindex();
     }
   }
@@ -135,9 +134,8 @@ final class Heirs {
               vacant.set(share, open.get(share));
             });
     encodedVacant = Shares.encode(vacant);
-    BitSet ofOrphans = Shares.decode(tenancies.find(tenancy).getShares());
-    ofOrphans.andNot(shares);
-    tenancies.setShares(tenancy, Shares.encode(ofOrphans));
+    ByteString ofOrphans = tenancies.find(tenancy).getShares();
+    tenancies.setShares(tenancy, OrphanShares.afterGivingUp(shares, ofOrphans));
     Heir heir = byTenancy.get(tenancy);
     if (heir != null) {
       heir.shares.andNot(shares);

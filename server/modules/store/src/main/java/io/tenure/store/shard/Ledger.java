@@ -1,6 +1,7 @@
 package io.tenure.store.shard;
 
 import io.tenure.kv.Table;
+import io.tenure.legacy.NarrowCheck;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult.Verdict;
 import io.tenure.wire.Claim;
@@ -91,7 +92,7 @@ final class Ledger {
     if (batch.getNumber() > tenancy.getLastBatch() + 1) {
       return Verdict.GAP;
     }
-    if (!BatchCheck.canBeApplied(steps)) {
+    if (!NarrowCheck.canBeApplied(steps)) {
       return Verdict.FENCED;
     }
     List<OpenLease> opened = leases.openAll(steps);
