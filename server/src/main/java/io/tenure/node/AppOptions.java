@@ -48,8 +48,7 @@ final class AppOptions {
   Path deployKeysFile;
 
   // Saves making a key. Off because whoever reaches an edge's admin paths can then run any code on
-  // this
-  // host. Set it only in development, as dev does. See journal/deploys.md.
+  // this host. Set it only in development, as dev does. See journal/deploys.md.
   @Option(
       names = "--accept-unsigned-deploys",
       description = "Host: run any code that ./tenure deploy sends. For development.")

@@ -9,8 +9,8 @@ import io.tenure.wire.Death;
 import io.tenure.wire.Deaths;
 import io.tenure.wire.NodeAddresses;
 import io.tenure.wire.NodeInfo;
-import io.tenure.wire.SavedDeaths;
 import io.tenure.wire.ReporterOrders;
+import io.tenure.wire.SavedDeaths;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -52,7 +52,8 @@ final class DeathRecords {
     will = drawUpWill(tlsFolder);
     will.noteAlive(System.currentTimeMillis());
     if (wills != null) {
-      // In a container the crash reporter ends with the JVM, and only the next process finds the will.
+      // In a container the crash reporter ends with the JVM, and only the next process finds the
+      // will.
       wills.take(saved.getProcess()).ifPresent(it -> learn(it.death(), saved.getProcess()));
     }
     save();

@@ -19,8 +19,8 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Has a host that must end first mark in its {@link Will} whose code is to blame. Its {@link
- * CrashReporter} tells the others, which hold that code back before its lease has run out here. The node
- * takes no further part in its cluster meanwhile, since it can no longer be trusted. See
+ * CrashReporter} tells the others, which hold that code back before its lease has run out here. The
+ * node takes no further part in its cluster meanwhile, since it can no longer be trusted. See
  * journal/holding-back.md.
  */
 final class LastWords {

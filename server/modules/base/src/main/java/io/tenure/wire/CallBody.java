@@ -71,16 +71,6 @@ public final class CallBody {
     return text;
   }
 
-  /** Where the object's type ends in the text. It is 0 if the name has no slash. */
-  public int typeEnd() {
-    for (int i = 0; i < methodAt; i++) {
-      if (text[i] == '/') {
-        return i;
-      }
-    }
-    return 0;
-  }
-
   /** Where the object's name ends in the text, and the method begins. */
   public int methodAt() {
     return methodAt;

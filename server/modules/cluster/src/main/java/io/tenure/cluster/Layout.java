@@ -412,11 +412,6 @@ public final class Layout {
             unique -> shardForNew(unique, jurisdiction, region) | follows, random);
   }
 
-  /** The same, for a client that has not chosen the region, so that the home may follow callers. */
-  public String generateFollowingName(String region, RandomGenerator random) {
-    return generateName(Jurisdictions.NONE, region, /* mayFollow= */ true, random);
-  }
-
   public boolean generatedHomeMayFollow(String object) {
     return generatedNames.mayFollow(object);
   }

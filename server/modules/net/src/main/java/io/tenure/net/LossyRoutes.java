@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
  * seconds by a detour or a failover. Routers call this a hold-down.
  *
  * <p>While a peer is held down, this node has no direct connection with it, whichever end dials.
- * Once a second it opens a test connection that carries only the hellos. Several in a row that
- * lose nothing end the hold-down.
+ * Once a second it opens a test connection that carries only the hellos. Several in a row that lose
+ * nothing end the hold-down.
  *
  * <p>A lossy route is better than none. So a peer is held down only while this node reaches a third
  * region, and has no trouble with any store outside the peer's region. For the links' thread only.

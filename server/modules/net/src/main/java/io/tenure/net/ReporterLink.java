@@ -27,9 +27,9 @@ import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 
 /**
- * How the crash reporter of a dead host reaches the others. It opens a connection as its host would have,
- * with the same certificate, and a {@link ReporterIntake} takes its one message. It does without
- * Netty and {@link Frame}, which would take it longer to load than a failover takes.
+ * How the crash reporter of a dead host reaches the others. It opens a connection as its host would
+ * have, with the same certificate, and a {@link ReporterIntake} takes its one message. It does
+ * without Netty and {@link Frame}, which would take it longer to load than a failover takes.
  */
 public final class ReporterLink {
   private static final int LONGEST_MILLIS = 3000;

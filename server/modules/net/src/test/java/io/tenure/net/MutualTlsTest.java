@@ -23,8 +23,8 @@ import io.tenure.wire.NodeInfo;
 import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.Reply;
-import io.tenure.wire.Role;
 import io.tenure.wire.ReporterOrders;
+import io.tenure.wire.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -294,7 +294,8 @@ class MutualTlsTest {
   }
 
   @Test
-  void aCrashReporterReportsADeath_isHeardOnlyWithAHostsCertificateAndOfThisCluster() throws Exception {
+  void aCrashReporterReportsADeath_isHeardOnlyWithAHostsCertificateAndOfThisCluster()
+      throws Exception {
     target.register(Address.deathNews("store"), (_, message) -> received.add(message));
     NodeInfo host = node("host", Role.HOST);
     String hosts = issue(authority, host, DAY).toString();

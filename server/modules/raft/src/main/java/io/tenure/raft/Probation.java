@@ -5,9 +5,9 @@ import java.util.function.LongSupplier;
 
 /**
  * Keeps the lead of any group from going to a node that has handed one over because it was slow,
- * until its {@link Errands} have long been about as quick as its successor's were. A follower has less
- * to do, and may look well within a quota that is too small for a leader. So each relapse doubles
- * the time.
+ * until its {@link Errands} have long been about as quick as its successor's were. A follower has
+ * less to do, and may look well within a quota that is too small for a leader. So each relapse
+ * doubles the time.
  *
  * <p>Only speed depends on this: its replicas still vote and stand. It reads no clock, and any
  * thread may use it.
