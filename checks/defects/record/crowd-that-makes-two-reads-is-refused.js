@@ -2,7 +2,7 @@
 // Should: the run that they share answers them all, as at d0b190cc. (Control: the second read waits for the first one's answer. With --at-once there is no gap, which d0b190cc fails too.)
 const path = require('path');
 const { check, defect, control, sleep, until, say, Cluster, THREE_NODES, jar, write, must, request, show } = require('../lib');
-const { socket } = require('./harness/wire');
+const { socket } = require('../../outside/operators/wire');
 
 check(async () => {
   const { a } = await Cluster.start(THREE_NODES, { heap: '512m', flags: ['--warm-up=false'], apps: [await jar(path.join(__dirname, 'types/Scores.java'))] });

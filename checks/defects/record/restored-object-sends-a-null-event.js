@@ -2,7 +2,7 @@
 // Its socket gets an event with the data null, and no reset, so it keeps the old state. Should: every socket gets a reset (promise 97). (--control leaves the follower's links alone.)
 const path = require('path'), { spawn } = require('child_process'), { once } = require('events');
 const { check, defect, control, tmp, children, sleep, until, say, Cluster, jar, write, read, must } = require('../lib');
-const { socket } = require('./harness/wire');
+const { socket } = require('../../outside/operators/wire');
 
 const STORE = 'store,coordinator';
 

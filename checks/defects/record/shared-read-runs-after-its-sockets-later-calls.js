@@ -2,7 +2,7 @@
 // Should: a socket's calls run in the order sent (promise 23). (With --control the read draws no id. With --write the second call is a write, and the first gets 503 "the owner changed".)
 const path = require('path');
 const { check, defect, control, sleep, until, say, Cluster, THREE_NODES, jar, write, must } = require('../lib');
-const { socket } = require('./harness/wire');
+const { socket } = require('../../outside/operators/wire');
 
 const second = process.argv.includes('--write') ? 'edit' : 'version';
 

@@ -2,7 +2,7 @@
 // Should: a socket's calls that apply do so in the order sent. (There is no fault. With --control nobody leaves.)
 const path = require('path');
 const { check, defect, control, sleep, until, say, together, Cluster, jar, request, write, must, newKey } = require('../lib');
-const { socket } = require('./harness/wire');
+const { socket } = require('../../outside/operators/wire');
 const BACK = 'store,coordinator';
 
 check(async () => {
