@@ -131,6 +131,7 @@ public final class DevCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
   private volatile boolean served;
+  private ClassCache classCache;
   private Optional<DemoServer> demo = Optional.empty();
 
   @Override
@@ -172,13 +173,16 @@ public final class DevCommand implements Callable<Integer> {
       demo.ifPresent(page -> flags.add("--allow-origin=" + String.join(",", page.origins())));
     }
     DevFolder folder = data == null ? app.defaultFolder(root) : new DevFolder(data);
+    classCache = new ClassCache(root, NodeCommands.jarIn(root), folder.scratch(), jvmOptions);
+    var options = new ArrayList<>(classCache.nodeOptions());
+    options.addAll(jvmOptions);
     return new NodeCommands(
         root,
         folder,
         nodes,
         RoundTrips.parse(rtt, layout.regions()),
         app.hostFlags(root, folder),
-        jvmOptions,
+        options,
         flags);
   }
 
@@ -225,12 +229,14 @@ public final class DevCommand implements Callable<Integer> {
               .formatted(commands.nodes().getFirst().url());
     }
     out.println(announcement.text(Duration.ofNanos(System.nanoTime() - startNanos), advice));
+    classCache.makeIfWanted();
     processes.reportDeaths();
     deploys.watch(app.builds());
   }
 
   /** Runs as the process exits, whether on a signal or because the start failed. */
   private void shutDown(NodeProcesses processes, DevFolder folder) {
+    classCache.stopMaking();
     processes.stop();
     if (served) {
       // If nobody reads the output, the application's logs may have filled the pipe.
