@@ -5,7 +5,12 @@ import static java.util.Comparator.comparingLong;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Site;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -28,13 +33,52 @@ public final class GatewayChoice {
             .filter(node -> layout.isEdgeInRegion(node) && layout.isServing(node))
             .sorted(comparingLong(Hashes::of))
             .toList();
-    int siteEdges = layout.nodesServedBy(region) - layout.nodesIn(region).size();
-    int gateways = Math.max(LEAST_GATEWAYS, Math.ceilDiv(siteEdges, SITE_EDGES_PER_GATEWAY));
+    List<String> siteEdges = siteEdgesOf(region, layout);
+    int wanted = Math.max(LEAST_GATEWAYS, Math.ceilDiv(siteEdges.size(), SITE_EDGES_PER_GATEWAY));
+    List<String> gateways = edges.stream().limit(wanted).toList();
+    return Stream.of(
+            allotted(siteEdge, siteEdges, gateways).stream(),
+            gateways.stream().sorted(preferenceOf(siteEdge)),
+            edges.stream())
+        .flatMap(it -> it)
+        .distinct()
+        .limit(GATEWAYS_TO_TRY)
+        .toList();
+  }
+
+  private static List<String> siteEdgesOf(String region, Layout layout) {
+    return layout.map().getSitesList().stream()
+        .map(Site::getName)
+        .filter(site -> !site.equals(region) && layout.regionServing(site).equals(region))
+        .flatMap(site -> layout.nodesIn(site).stream())
+        .map(NodeInfo::getId)
+        .toList();
+  }
+
+  /**
+   * The region's own sites choose in a fixed order, each among the gateways that do not yet have
+   * their part. By preference alone, one gateway of six had three times the load of another.
+   */
+  private static Optional<String> allotted(
+      String siteEdge, List<String> siteEdges, List<String> gateways) {
+    if (gateways.isEmpty() || !siteEdges.contains(siteEdge)) {
+      return Optional.empty();
+    }
+    int part = Math.ceilDiv(siteEdges.size(), gateways.size());
+    Map<String, Integer> counts = new HashMap<>();
+    for (String each : siteEdges.stream().sorted(comparingLong(Hashes::of)).toList()) {
+      Optional<String> best =
+          gateways.stream().filter(it -> counts.getOrDefault(it, 0) < part).min(preferenceOf(each));
+      if (each.equals(siteEdge)) {
+        return best;
+      }
+      counts.merge(best.orElseThrow(), 1, Integer::sum);
+    }
+    return Optional.empty();
+  }
+
+  private static Comparator<String> preferenceOf(String siteEdge) {
     long own = Hashes.of(siteEdge);
-    Stream<String> chosen =
-        edges.stream()
-            .limit(gateways)
-            .sorted(comparingLong(gateway -> Hashes.mix(own ^ Hashes.of(gateway))));
-    return Stream.concat(chosen, edges.stream().skip(gateways)).limit(GATEWAYS_TO_TRY).toList();
+    return comparingLong(gateway -> Hashes.mix(own ^ Hashes.of(gateway)));
   }
 }

@@ -136,6 +136,7 @@ public final class Host implements Receiver {
     this.arrivals = new Arrivals(intake::takeAll);
     this.wakeUps = new WakeUps(shared, this::residenceOf);
     Gauge.builder("tenure.host.activations", () -> activationCount).register(context.meters());
+    Gauge.builder("tenure.host.behind", () -> shared.isBehind() ? 1 : 0).register(context.meters());
     context.loop().every(TICK, this::tick);
     context
         .loop()

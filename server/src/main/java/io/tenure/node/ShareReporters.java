@@ -40,7 +40,8 @@ public final class ShareReporters {
 
   public void measure(SurveyRequest request) {
     Optional.ofNullable(byShard.get(request.getShard()))
-        .ifPresent(shard -> shard.shareReporter().measure(request.getSurvey()));
+        .map(Shard::shareReporter)
+        .ifPresent(it -> it.measure(request.getSurvey(), request.getIsUrgent()));
   }
 
   Stream<ObjectUse> largestObjects() {

@@ -93,7 +93,7 @@ final class VitalsMeter {
         .setCpuPercent(cpuPercent)
         .setRoomPercent(roomPercent(cpuPercent))
         .setIsBehind(
-            meters.find("tenure.host.pressure").gauges().stream().anyMatch(it -> it.value() > 0))
+            meters.find("tenure.host.behind").gauges().stream().anyMatch(it -> it.value() > 0))
         .setCallsPerSecond((int) ((calls - callsBefore) * 1e9 / passedNanos))
         .setApplication(application.get())
         .setTraffic(traffic.sample(passedNanos))

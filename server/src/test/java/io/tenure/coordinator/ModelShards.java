@@ -47,6 +47,16 @@ final class ModelShards {
   IntPredicate isSilent = _ -> false;
   int partsMoved;
 
+  /** How long a survey takes at leisure, for each shard. An urgent one is sixteen times as fast. */
+  ToDoubleFunction<Group> surveySeconds = _ -> 0;
+
+  /** For all shards together. */
+  int secondsOfUrgentReading;
+
+  private record Reading(long survey, double totalBytes, double secondsLeft) {}
+
+  private final Map<Integer, Reading> readings = new HashMap<>();
+
   private final Map<Integer, ShareTable> tables = new HashMap<>();
   private final TreeMap<Integer, Set<Part>> parts = new TreeMap<>();
   private final Map<Integer, Long> lastEnded = new HashMap<>();
@@ -126,6 +136,7 @@ final class ModelShards {
     moved.forEach(partsOf(source)::remove);
     partsOf(target).addAll(moved);
     partsMoved += moved.size();
+    List.of(from, to).forEach(readings::remove);
     tables.put(from, ShareTables.afterDeparture(tableOf(from), to, shares));
     verdicts.add(() -> tables.put(to, ShareTables.afterArrival(to, tableOf(to), lineage)));
   }
@@ -142,10 +153,13 @@ final class ModelShards {
                 .setLastEndedOrder(lastEnded.getOrDefault(shard, 0L));
         for (SurveyRequest request :
             planner.surveysFor(Report.newBuilder().addLed(led).build(), layout)) {
-          shares
-              .getSizesBuilder()
-              .setSurvey(request.getSurvey())
-              .setTotalBytes((long) bytesOf(layout.group(shard)));
+          Reading reading = readForASecond(layout.group(shard), request);
+          if (reading.secondsLeft() <= 0) {
+            shares
+                .getSizesBuilder()
+                .setSurvey(reading.survey())
+                .setTotalBytes((long) reading.totalBytes());
+          }
         }
       }
     }
@@ -159,6 +173,26 @@ final class ModelShards {
             .setPerSecond(hotObjects.get(object).floatValue());
       }
     }
+  }
+
+  /** Its new leader begins the survey afresh. */
+  void changeLeader(int shard) {
+    readings.remove(shard);
+  }
+
+  private Reading readForASecond(Group shard, SurveyRequest request) {
+    Reading before = readings.get(shard.getId());
+    if (before == null || before.survey() != request.getSurvey()) {
+      before = new Reading(request.getSurvey(), bytesOf(shard), surveySeconds.applyAsDouble(shard));
+    }
+    secondsOfUrgentReading += request.getIsUrgent() && before.secondsLeft() > 0 ? 1 : 0;
+    double secondsLeft = before.secondsLeft() - (request.getIsUrgent() ? 16 : 1);
+    readings.put(shard.getId(), new Reading(before.survey(), before.totalBytes(), secondsLeft));
+    return readings.get(shard.getId());
+  }
+
+  boolean isBeingRead(int shard) {
+    return readings.containsKey(shard) && readings.get(shard).secondsLeft() > 0;
   }
 
   void assertThatTheMapLeadsToEveryPart(Layout layout) {

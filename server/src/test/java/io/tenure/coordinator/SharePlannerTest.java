@@ -241,6 +241,81 @@ class SharePlannerTest {
     assertThat(shards.partsMoved == 0).isEqualTo(refuses);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 8})
+  void anImportBeginsAndAShardsLeaderKeepsChangingInASurvey_nothingMoves(int changes) {
+    foundEmpty(4);
+    int restless = inA().getFirst().getId();
+    shards.surveySeconds = _ -> 2;
+    while (!shards.isBeingRead(restless)) {
+      fleet.run(1);
+    }
+
+    for (int second = 1; second <= 300; second++) {
+      double bytes = 1000.0 * second;
+      shards.bytes = _ -> bytes;
+      if (second <= changes) {
+        shards.changeLeader(restless);
+      }
+      fleet.run(1);
+    }
+
+    assertThat(shards.partsMoved).isZero();
+  }
+
+  @Test
+  void largeShardsAreLevel_noSurveyIsUrgent_evenUnderANewCoordinator() {
+    found(4);
+    shards.surveySeconds = _ -> 320;
+    shards.secondsOfUrgentReading = 0;
+
+    fleet.run(1500);
+    fleet.changeCoordinator();
+    fleet.run(1500);
+
+    assertThat(shards.secondsOfUrgentReading).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStoreJoinsLargeShards_levellingWaitsForNoSurveyAtLeisure(boolean coordinatorChanges) {
+    found(1);
+    shards.surveySeconds = shard -> shards.bytesOf(shard) / 2e6;
+
+    stores(1, 2).forEach(fleet::join);
+    fleet.run(3);
+    if (coordinatorChanges) {
+      fleet.changeCoordinator();
+    }
+    fleet.run(80);
+
+    assertThat(shards.partsMoved).isPositive();
+  }
+
+  @Test
+  void objectsBecomeHotDuringALongSurvey_theyAreSpreadWithoutWaitingForIt() {
+    found(4);
+    shards.surveySeconds = _ -> 5000;
+    fleet.run(60);
+    IntStream.range(0, 8).forEach(i -> shards.hotObjects.put("chat/" + i, 2000.0));
+
+    fleet.run(300);
+
+    assertNearMean(inA().stream().map(shards::callsOf).toList(), 0.15);
+  }
+
+  @Test
+  void oneShardReallyOutgrowsTheOthers_itSheds() {
+    found(4);
+    int growing = inA().getFirst().getId();
+    shards.surveySeconds = _ -> 20;
+    shards.bytes = part -> part.home() == growing ? 2e6 : 1e6;
+
+    fleet.run(400);
+
+    assertNearMean(inA().stream().map(shards::bytesOf).toList(), 0.15);
+  }
+
   @Test
   void storesAreSilentForLong_noShardRetires() {
     found(2);

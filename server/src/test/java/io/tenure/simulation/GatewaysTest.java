@@ -216,6 +216,42 @@ class GatewaysTest {
         .allMatch(it -> isFrom(gateway, it));
   }
 
+  @Test
+  void theGatewayIsOftenLate_theSiteAndItsRoomLeaveIt_andReturnMinutesAfterItIsWell() {
+    SimSocket socket = join("tape/x");
+    IntStream.range(0, 100).forEach(_ -> stallGatewayInEachFifthOfASecond(60));
+    IntStream.range(0, 50).forEach(_ -> stallGatewayInEachFifthOfASecond(0));
+
+    assertThat(gatewaysOfOneWrite(site, "tape/x")).isNotEmpty().doesNotContain(gateway.id());
+    assertThat(socket.position).isOne();
+    assertThat(sentIf(it -> it.message() instanceof Carried)).noneMatch(it -> isFrom(gateway, it));
+
+    world.runFor(180_000);
+    assertThat(gatewaysOfOneWrite(site, "tape/x")).containsExactly(gateway.id());
+  }
+
+  private void stallGatewayInEachFifthOfASecond(int millis) {
+    gateway.freeze();
+    world.runFor(millis);
+    gateway.thaw();
+    world.runFor(197 - millis);
+  }
+
+  @Test
+  void theSiteItselfIsOftenLate_orTheGatewayPausesNowAndThen_itStays() {
+    join("tape/x");
+    for (int i = 0; i < 1000; i++) {
+      SimNode paused = i % 100 == 0 ? gateway : site;
+      paused.freeze();
+      world.runFor(paused.equals(site) ? 60 : 300);
+      paused.thaw();
+      world.runFor(137);
+    }
+
+    assertThat(cluster.meters.counter("tenure.edge.gateways.avoided").count()).isZero();
+    assertThat(gatewaysOfOneWrite(site, "tape/x")).containsExactly(gateway.id());
+  }
+
   /** Returns what mends it. */
   private Runnable inject(Fault fault) {
     Runnable resetLinks = () -> network.nodes.values().forEach(it -> network.reset(gateway, it));

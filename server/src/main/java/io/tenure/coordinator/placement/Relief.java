@@ -16,10 +16,10 @@ import org.slf4j.LoggerFactory;
  * Gives a host a smaller part of its region's objects while it cannot keep up with its usual part
  * and its neighbours have room, as when other tenants take half of its machine.
  *
- * <p>It then gets about as much as it has shown that it serves. A flood would only follow its
- * objects, so a host that serves far more than its part keeps them. So does every host when most
- * are busy. A new coordinator starts afresh, which costs little, since objects go back only as fast
- * as their host keeps up. See journal/slow-hosts.md.
+ * <p>It then gets less than it has shown that it serves, since it has a backlog to work off. A
+ * flood would only follow its objects, so a host that serves far more than its part keeps them. So
+ * does every host when most are busy. A new coordinator starts afresh, which costs little, since
+ * objects go back only as fast as their host keeps up. See journal/slow-hosts.md.
  */
 public final class Relief {
   private static final Logger log = LoggerFactory.getLogger(Relief.class);
@@ -40,6 +40,9 @@ public final class Relief {
 
   /** Of each core. */
   private static final int LEAST_ROOM_PERCENT = 10;
+
+  /** Of what it serves while it is behind. Its busiest callers wait until the backlog is gone. */
+  private static final double LOAD_TO_KEEP = 0.85;
 
   private static final double FLOODED_TIMES_ITS_PART = 2;
 
@@ -109,8 +112,23 @@ public final class Relief {
             isRelapse ? Math.min(2 * state.calmNanos, LONGEST_CALM_NANOS) : SHORTEST_CALM_NANOS;
       }
       state.wasRaised = false;
-      change(host, state, Math.clamp((long) (WHOLE * served), 1, state.quarters - 1));
+      int wanted = quartersFor(LOAD_TO_KEEP * served, region.size());
+      int least = state.quarters - quartersThatFit(helpers);
+      change(host, state, Math.clamp(Math.max(wanted, least), 1, state.quarters - 1));
     }
+  }
+
+  /** Parts are relative, so among few hosts a smaller part takes less load away. */
+  private static int quartersFor(double loadOfUsual, int hosts) {
+    return (int) (WHOLE * loadOfUsual * (hosts - 1) / Math.max(1, hosts - loadOfUsual));
+  }
+
+  /** How many quarters of a host's usual load would fill half of these hosts' room. */
+  private static int quartersThatFit(List<Report> helpers) {
+    double room = helpers.stream().mapToDouble(it -> it.getVitals().getRoomPercent()).sum();
+    double usual =
+        helpers.stream().mapToDouble(it -> it.getVitals().getCpuPercent()).average().orElse(0);
+    return (int) Math.min(WHOLE, WHOLE * room / 2 / Math.max(1, usual));
   }
 
   private void change(Report host, State state, int quarters) {

@@ -30,7 +30,11 @@ final class Holding {
   }
 
   double weight() {
-    return sum(bytes) + EMPTY_BYTES * Arrays.stream(homes).sum();
+    return weightWith(sum(bytes));
+  }
+
+  double weightWith(double totalBytes) {
+    return totalBytes + EMPTY_BYTES * Arrays.stream(homes).sum();
   }
 
   double calls() {

@@ -21,30 +21,28 @@ import java.util.TreeMap;
  * its share, so a run of transfers needs no new measurement.
  *
  * <p>All the shards measure their bytes at the same time. Otherwise a region that is filling fast
- * would look uneven only because some figures were older than others.
+ * would look uneven only because some figures were older than others. Even so, a shard whose leader
+ * changes begins later. So a survey that contradicts the estimates counts only once the next
+ * agrees.
  */
 final class RegionLoads {
-  /** The pause after a survey is this many times its length, which bounds the cost of surveys. */
-  private static final int REST_FACTOR = 30;
-
-  private static final long SHORTEST_REST_NANOS = Duration.ofSeconds(30).toNanos();
-  private static final long LONGEST_REST_NANOS = Duration.ofHours(6).toNanos();
+  /** As a part of the region's mean. */
+  private static final double SURPRISE = 0.1;
 
   /** Hosts count calls over five seconds, so for this long some still count a share's old shard. */
   private static final long SETTLE_NANOS = Duration.ofSeconds(12).toNanos();
 
   private static final double WEIGHT_OF_A_SAMPLE = 0.25;
 
+  final Surveys surveys = new Surveys();
   private final Map<Integer, Holding> holdings = new TreeMap<>();
   private final Set<Integer> everSeen = new HashSet<>();
   private final Map<Integer, Long> revisions = new HashMap<>();
   private Set<Integer> measured = Set.of();
 
-  /** The number of the survey that is under way, or 0. */
-  private long survey;
+  /** What the last survey found in each shard, if that was not believed. */
+  private Map<Integer, Double> surprise = Map.of();
 
-  private long surveyBeganNanos;
-  private long nextSurveyNanos;
   private long settledNanos;
 
   RegionLoads(long nowNanos) {
@@ -68,6 +66,7 @@ final class RegionLoads {
     }
     if (hasMoved) {
       settledNanos = nowNanos + SETTLE_NANOS;
+      surveys.sharesMoved(nowNanos);
       holdings.forEach((shard, holding) -> passOn(shard, holding, layout));
     }
     holdings.keySet().removeIf(layout::hasRetired);
@@ -82,36 +81,69 @@ final class RegionLoads {
     }
   }
 
-  long wantedSurvey() {
-    return survey;
-  }
-
   boolean isMeasured(int shard) {
     return measured.contains(shard);
   }
 
   /** Begins a survey when one is due, and takes its results once every shard has reported. */
-  void survey(Map<Integer, ShareReport> reports, long nowNanos) {
+  void survey(Map<Integer, ShareReport> reports, boolean isShrinking, long nowNanos) {
     Set<Integer> shards = holdings.keySet();
     if (!reports.keySet().containsAll(shards)) {
       // A shard without a leader would measure itself later than the others.
-      survey = 0;
-    } else if (survey == 0) {
-      if (shards.size() > 1 && (!measured.containsAll(shards) || nowNanos - nextSurveyNanos >= 0)) {
-        survey = nowNanos | 1;
-        surveyBeganNanos = nowNanos;
+      surveys.callOff();
+    } else if (!surveys.isUnderWay()) {
+      if (shards.size() > 1 && (!measured.containsAll(shards) || surveys.isDue(nowNanos))) {
+        surveys.begin(nowNanos);
       }
-    } else if (shards.stream().allMatch(shard -> hasAnswered(shard, reports.get(shard)))) {
-      holdings.forEach((shard, holding) -> take(reports.get(shard).getSizes(), holding));
-      measured = Set.copyOf(shards);
-      survey = 0;
-      long restNanos = REST_FACTOR * (nowNanos - surveyBeganNanos);
-      nextSurveyNanos = nowNanos + Math.clamp(restNanos, SHORTEST_REST_NANOS, LONGEST_REST_NANOS);
+    } else {
+      long answers = shards.stream().filter(it -> hasAnswered(it, reports.get(it))).count();
+      if (answers < shards.size()) {
+        surveys.goOn(answers > 0, nowNanos);
+      } else {
+        end(reports, nowNanos);
+      }
+    }
+    boolean hasNewShard = !measured.isEmpty() && !measured.containsAll(shards);
+    if (hasNewShard || isShrinking || !surprise.isEmpty()) {
+      surveys.hurry(nowNanos);
     }
   }
 
+  private void end(Map<Integer, ShareReport> reports, long nowNanos) {
+    Map<Integer, Double> expected = new TreeMap<>();
+    Map<Integer, Double> found = new TreeMap<>();
+    holdings.forEach(
+        (shard, holding) -> {
+          if (measured.contains(shard)) {
+            expected.put(shard, holding.weight());
+            found.put(shard, holding.weightWith(reports.get(shard).getSizes().getTotalBytes()));
+          }
+        });
+    if (measured.containsAll(holdings.keySet())
+        && !areAlike(found, expected)
+        && !areAlike(found, surprise)) {
+      surprise = found;
+      surveys.endInDoubt(nowNanos);
+      return;
+    }
+    holdings.forEach((shard, holding) -> take(reports.get(shard).getSizes(), holding));
+    measured = Set.copyOf(holdings.keySet());
+    surprise = Map.of();
+    surveys.end(nowNanos);
+  }
+
+  /** Whether each shard has about the same part of the whole in both. */
+  private static boolean areAlike(Map<Integer, Double> one, Map<Integer, Double> other) {
+    double oneMean = one.values().stream().mapToDouble(it -> it).average().orElse(0);
+    double otherMean = other.values().stream().mapToDouble(it -> it).average().orElse(0);
+    return one.keySet().equals(other.keySet())
+        && one.keySet().stream()
+            .allMatch(it -> Math.abs(one.get(it) / oneMean - other.get(it) / otherMean) < SURPRISE);
+  }
+
   private boolean hasAnswered(int shard, ShareReport report) {
-    return report.getSizes().getSurvey() == survey && report.getRevision() == revisions.get(shard);
+    return report.getSizes().getSurvey() == surveys.number()
+        && report.getRevision() == revisions.get(shard);
   }
 
   private static void take(ShareSizes sizes, Holding holding) {

@@ -87,9 +87,11 @@ public final class SharePlanner {
     List<SurveyRequest> requests = new ArrayList<>();
     for (Report.Led led : report.getLedList()) {
       Region region = regions.get(layout.homeRegionOf(led.getGroup()));
-      long survey = region == null || !led.hasShares() ? 0 : region.loads.wantedSurvey();
+      long survey = region == null || !led.hasShares() ? 0 : region.loads.surveys.number();
       if (survey != 0 && survey != led.getShares().getSizes().getSurvey()) {
-        requests.add(SurveyRequest.newBuilder().setShard(led.getGroup()).setSurvey(survey).build());
+        SurveyRequest.Builder request = SurveyRequest.newBuilder().setShard(led.getGroup());
+        requests.add(
+            request.setSurvey(survey).setIsUrgent(region.loads.surveys.isUrgent()).build());
       }
     }
     return requests;
@@ -248,7 +250,9 @@ public final class SharePlanner {
               (name, there) -> {
                 RegionLoads loads = regionNamed(name).loads;
                 loads.follow(there, layout, nowNanos);
-                loads.survey(reports, nowNanos);
+                boolean isShrinking =
+                    there.stream().anyMatch(it -> it.getIsRetiring() && layout.isShard(it.getId()));
+                loads.survey(reports, isShrinking, nowNanos);
               });
       if (nowNanos - sampledNanos >= SAMPLE_NANOS) {
         sampledNanos = nowNanos;
@@ -280,7 +284,8 @@ public final class SharePlanner {
           there.stream().filter(Group.Builder::getIsRetiring).map(Group.Builder::getId).toList();
       // A transfer would make its shards begin a survey again, and without one, orders stay small.
       boolean awaitsFirstSurvey =
-          region.loads.wantedSurvey() != 0 && retiring.stream().noneMatch(region.loads::isMeasured);
+          region.loads.surveys.isUnderWay()
+              && retiring.stream().noneMatch(region.loads::isMeasured);
       if (!retiring.isEmpty()
           && retirement.hasStoppedShrinking(name, nowNanos)
           && !awaitsFirstSurvey) {
@@ -290,7 +295,7 @@ public final class SharePlanner {
       boolean areFiguresGood =
           retiring.isEmpty()
               && reports.keySet().containsAll(staying)
-              && region.loads.wantedSurvey() == 0
+              && !region.loads.surveys.isUrgent()
               && staying.stream().allMatch(region.loads::isMeasured);
       while (mayLevel && areFiguresGood && !region.isAtRest && budget > 0) {
         Optional<Transfer> next = region.leveller.next(staying, free, layout, nowNanos);

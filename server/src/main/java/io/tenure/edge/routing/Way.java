@@ -25,6 +25,12 @@ final class Way {
   private static final HostFailureDetector.Pauses PAUSES =
       new HostFailureDetector.Pauses(PING_PAUSE_NANOS, PING_PAUSE_NANOS);
 
+  /** The mean round trip is of about so many echoes. */
+  private static final int ECHOES_REMEMBERED = 32;
+
+  /** No echo counts for more than this above the mean, so that one pause changes little. */
+  private static final long LATEST_ECHO_NANOS = Duration.ofMillis(20).toNanos();
+
   /** Empty for the direct way. */
   final String gateway;
 
@@ -34,6 +40,10 @@ final class Way {
   final HostFailureDetector pulse;
   private final Context context;
   private long echoDueNanos;
+  private boolean awaitsDistance;
+
+  /** It is 0 until the distance has been measured. */
+  private long meanRoundTripNanos;
 
   Way(String gateway, Outbox outbox, Context context) {
     this.gateway = gateway;
@@ -52,6 +62,17 @@ final class Way {
   /** One that keeps falling silent is no good, even while it answers. */
   boolean isUsable() {
     return !pulse.isDown() && !pulse.isFlapping(context.nanoTime());
+  }
+
+  boolean isInUse() {
+    return peers.values().stream().anyMatch(Peer::isInUse);
+  }
+
+  /** By how much its echoes have lately been slower than the other's, or 0 if that is unknown. */
+  long nanosBehind(Way other) {
+    return meanRoundTripNanos == 0 || other.meanRoundTripNanos == 0
+        ? 0
+        : meanRoundTripNanos - other.meanRoundTripNanos;
   }
 
   boolean isLost() {
@@ -79,15 +100,30 @@ final class Way {
     long nowNanos = context.nanoTime();
     if (nowNanos - echoDueNanos >= 0 && !pulse.isDown()) {
       echoDueNanos = nowNanos + (roundTrips.isMeasured() ? ECHO_NANOS : EAGER_ECHO_NANOS);
-      Echo echo = Echo.newBuilder().setSentNanos(nowNanos).build();
-      context.outbox().send(Address.gateway(gateway), echo);
+      awaitsDistance = true;
+      echo();
     }
+  }
+
+  void echo() {
+    Echo echo = Echo.newBuilder().setSentNanos(context.nanoTime()).build();
+    context.outbox().send(Address.gateway(gateway), echo);
   }
 
   void returned(Echo echo) {
     long roundTripNanos = context.nanoTime() - echo.getSentNanos();
-    if (roundTripNanos >= 0) {
+    if (roundTripNanos < 0) {
+      return;
+    }
+    if (awaitsDistance || !roundTrips.isMeasured()) {
+      awaitsDistance = false;
       roundTrips.add(roundTripNanos);
+    }
+    if (meanRoundTripNanos != 0) {
+      long excessNanos = roundTripNanos - meanRoundTripNanos;
+      meanRoundTripNanos += Math.min(excessNanos, LATEST_ECHO_NANOS) / ECHOES_REMEMBERED;
+    } else if (roundTrips.isMeasured()) {
+      meanRoundTripNanos = roundTrips.least().toNanos();
     }
   }
 }

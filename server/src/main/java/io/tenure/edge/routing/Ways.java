@@ -26,6 +26,7 @@ final class Ways {
   final Way direct;
   private final Context context;
   private final Outbox courier;
+  private final GatewayRace race;
   private final Map<String, Way> byGateway = new LinkedHashMap<>();
 
   /** By region, the best first. It is empty unless this lane is at a site. */
@@ -38,6 +39,7 @@ final class Ways {
     this.context = context;
     this.direct = new Way("", context.outbox(), context);
     this.courier = Courier.ofSite(context.loop(), context.outbox());
+    this.race = new GatewayRace(context);
   }
 
   Collection<Way> throughGateways() {
@@ -52,12 +54,14 @@ final class Ways {
   }
 
   private Way firstUsableIn(String region) {
+    Way last = direct;
     for (Way way : candidates.getOrDefault(region, List.of())) {
-      if (way.isUsable()) {
+      if (way.isUsable() && !race.avoids(way)) {
         return way;
       }
+      last = way.isUsable() ? way : last;
     }
-    return direct;
+    return last;
   }
 
   /** Until both have been measured it is taken for none. */
@@ -104,6 +108,10 @@ final class Ways {
                 .filter(Way::isUsable)
                 .limit(region.equals(nearest) ? 2 : 1)
                 .forEach(Way::keepWarm));
+    if (!candidates.isEmpty()) {
+      race.tick(
+          candidates.getOrDefault(nearest, List.of()).stream().filter(Way::isUsable).toList());
+    }
   }
 
   /** Forgets the gateways that are neither candidates nor in use. */

@@ -7,6 +7,7 @@ import io.tenure.flow.OverloadDetector;
 import io.tenure.host.alarms.AlarmTimers;
 import io.tenure.host.lease.ClaimPolicy;
 import io.tenure.host.lease.IdleRelease;
+import io.tenure.host.lease.LateTurns;
 import io.tenure.host.lease.TurnDelays;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.state.HostBudgets;
@@ -43,6 +44,7 @@ public record HostContext(
     HostedType.Index types,
     ClaimPolicy claimPolicy,
     TurnDelays turnDelays,
+    LateTurns lateTurns,
     CostlyObjects costlyObjects,
     BitSet loopShares,
     Set<String> namesOnTrial,
@@ -84,6 +86,7 @@ public record HostContext(
         new HostedType.Index(),
         new ClaimPolicy(),
         new TurnDelays(context.nanoTime()),
+        new LateTurns(context.nanoTime()),
         new CostlyObjects(context.nanoTime()),
         Shares.all(),
         new HashSet<>(),
@@ -115,6 +118,11 @@ public record HostContext(
   /** Whether the cluster is a restored copy whose alarms and effects must wait. */
   public boolean holdsSavedWork() {
     return context.layout().map().getRestore().getHoldsWork();
+  }
+
+  /** It cannot keep up with the objects that it has. */
+  public boolean isBehind() {
+    return isFull() || lateTurns.areMany(context.nanoTime());
   }
 
   /** It is so far behind with its calls that more objects would be worse off here. */

@@ -379,6 +379,7 @@ final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       allTurnsNanos += codeNanos;
     }
     tenancy.shared.turnDelays().turnEnded(delayNanos, endedNanos);
+    tenancy.shared.lateTurns().turnEnded(turnNanos - codeNanos, endedNanos);
   }
 
   /** Wakes the code if it waits for the loop, and gives it nothing further. */

@@ -32,6 +32,9 @@ final class Rebalancer {
   /** Between neighbours there is no hurry: the whole tenancy would take twenty seconds. */
   private static final int TICKS_FOR_ALL = 400;
 
+  /** A host that is behind refuses calls until enough objects have gone. */
+  private static final int TICKS_FOR_ALL_IF_BEHIND = 100;
+
   private static final int LEAST_PER_TICK = 10;
 
   /** Until a standby has handed an object back, each of its calls crosses to another region. */
@@ -59,7 +62,10 @@ final class Rebalancer {
   private long releasedNanos;
   private boolean needsRound;
 
-  /** Every other round of a standby skips most idle objects, which brings most calls home first. */
+  /**
+   * Every other round of a standby, or of a host that is behind, skips most idle objects. So most
+   * calls move first.
+   */
   private boolean prefersBusy;
 
   /** The pace has kept a busy object back in this round, so the next prefers busy ones too. */
@@ -106,7 +112,9 @@ final class Rebalancer {
     if (partsLeft == 0 && needsRound && nowNanos - restUntilNanos >= 0) {
       needsRound = false;
       partsLeft = Activations.PARTS;
-      prefersBusy = (!prefersBusy || hasKeptBusyObject) && crew.isStandby(self);
+      prefersBusy =
+          (!prefersBusy || hasKeptBusyObject)
+              && (crew.isStandby(self) || tenancy.shared.isBehind());
       hasKeptBusyObject = false;
       mostObjects = tenancy.activations.size();
     }
@@ -154,7 +162,7 @@ final class Rebalancer {
     long wanted =
         crew.isStandby(self)
             ? PER_TICK_FROM_AFAR * (nowNanos - rampStartedNanos) / RAMP_NANOS
-            : mostObjects / TICKS_FOR_ALL;
+            : mostObjects / (tenancy.shared.isBehind() ? TICKS_FOR_ALL_IF_BEHIND : TICKS_FOR_ALL);
     return Math.clamp(wanted, LEAST_PER_TICK, PER_TICK_FROM_AFAR);
   }
 

@@ -13,6 +13,9 @@ public interface ShareReporter {
   /** In bytes. Empty unless this replica leads. */
   List<ObjectUse> largestObjects();
 
-  /** Has the sizes of the shares measured for a later report. A repeated number changes nothing. */
-  void measure(long survey);
+  /**
+   * Has the sizes of the shares measured for a later report. A repeated number changes only the
+   * pace.
+   */
+  void measure(long survey, boolean isUrgent);
 }

@@ -24,6 +24,9 @@ final class ShareSurvey implements ShareReporter {
   private static final int SLICE_ROWS = 32_768;
   private static final int SLICE_BYTES = 8 << 20;
 
+  /** Unless a survey is urgent, its slices are so many times smaller. */
+  private static final int LEISURE = 16;
+
   /** The table may drop a read, which is then made again. */
   private static final long READ_AGAIN_NANOS = Duration.ofSeconds(8).toNanos();
 
@@ -51,15 +54,20 @@ final class ShareSurvey implements ShareReporter {
     /** Null if the table has ended. */
     byte[] nextKey;
 
+    private final int divisor;
     private int rows;
     private long bytes;
+
+    Slice(int divisor) {
+      this.divisor = divisor;
+    }
 
     boolean add(byte[] key, byte[] value) {
       if (RowKey.of(key) instanceof RowKey.Owned owned) {
         bytesByShare[Shares.of(owned.object())] += key.length + value.length;
       }
       bytes += key.length + value.length;
-      if (++rows == SLICE_ROWS || bytes >= SLICE_BYTES) {
+      if (++rows == SLICE_ROWS / divisor || bytes >= SLICE_BYTES / divisor) {
         nextKey = Table.keyAfter(key);
       }
       return nextKey == null;
@@ -81,6 +89,7 @@ final class ShareSurvey implements ShareReporter {
   private long dueNanos;
   private long revision;
   private long survey;
+  private boolean isUrgent;
 
   /** The read whose result is awaited, or null. */
   private Slice reading;
@@ -107,11 +116,12 @@ final class ShareSurvey implements ShareReporter {
   }
 
   @Override
-  public void measure(long wanted) {
-    parts.loop().execute(() -> beginUnlessBegun(wanted));
+  public void measure(long wanted, boolean urgently) {
+    parts.loop().execute(() -> beginUnlessBegun(wanted, urgently));
   }
 
-  private void beginUnlessBegun(long wanted) {
+  private void beginUnlessBegun(long wanted, boolean urgently) {
+    isUrgent = urgently;
     if (wanted != survey) {
       forget();
       Arrays.fill(bytesByShare, 0);
@@ -158,7 +168,7 @@ final class ShareSurvey implements ShareReporter {
   }
 
   private void readSlice() {
-    var slice = new Slice();
+    var slice = new Slice(isUrgent ? 1 : LEISURE);
     byte[] from = nextKey;
     if (snapshot == null || parts.loop().nanoTime() - snapshotNanos > SNAPSHOT_NANOS) {
       dropSnapshot();

@@ -21,6 +21,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Five hosts of four cores serve 16,000 calls a second each, for five shards. */
 class ReliefTest {
@@ -48,8 +50,8 @@ class ReliefTest {
   }
 
   @Test
-  void hostServesHalfOfItsCalls_itsNeighboursGetTheRestEvenly() {
-    isBehind("a3", 8500);
+  void hostServesTwoThirdsOfItsCalls_itsNeighboursGetTheRestEvenly() {
+    isBehind("a3", 10_600);
 
     pass(5);
 
@@ -57,6 +59,27 @@ class ReliefTest {
     for (String neighbour : List.of("a1", "a2", "a4", "a5")) {
       assertThat(percentOf(neighbour)).isBetween(18L, 27L);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7000, 8500, 12_000, 14_000, 15_500})
+  void hostIsBehind_itKeepsClearlyLessThanItServes(int callsPerSecond) {
+    isBehind("a3", callsPerSecond);
+
+    pass(5);
+
+    long callsKept = percentOf("a3") * HOSTS.size() * 16_000 / 100;
+    assertThat(callsKept).isLessThan(callsPerSecond * 9L / 10);
+  }
+
+  @Test
+  void itsNeighboursHaveLittleRoom_theyGetOnlyAQuarterAtATime() {
+    reports.values().forEach(it -> it.getVitalsBuilder().setCpuPercent(350).setRoomPercent(45));
+    isBehind("a3", 8500);
+
+    pass(5);
+
+    assertThat(relief.partOf("a3")).isEqualTo(0.75);
   }
 
   @Test
@@ -109,7 +132,7 @@ class ReliefTest {
 
   @Test
   void hostIsWellAgain_itGetsAQuarterBackEachMinute_andMoreSlowlyAfterARelapse() {
-    isBehind("a3", 8500);
+    isBehind("a3", 10_600);
     pass(5);
     keepsUp("a3");
     pass(59);
@@ -117,7 +140,7 @@ class ReliefTest {
     pass(1);
     assertThat(relief.partOf("a3")).isEqualTo(0.75);
 
-    isBehind("a3", 8500);
+    isBehind("a3", 10_600);
     pass(5);
     keepsUp("a3");
     pass(119);
@@ -128,7 +151,7 @@ class ReliefTest {
 
   @Test
   void hostKeepsUpButHasNoRoom_itGetsNothingBack() {
-    isBehind("a3", 8500);
+    isBehind("a3", 10_600);
     pass(5);
     reports.get("a3").getVitalsBuilder().setIsBehind(false);
 

@@ -131,6 +131,45 @@ class ColdReceiverTest {
   }
 
   @Test
+  void manyTurnsWaitBesideAPunctualLoop_theHostIsBehind_butNotForOneFloodedObject() {
+    waitForThread = ofMillis(20);
+    callFor(3, Collections.nCopies(20, FEW.getFirst()));
+    assertThat(isBehind()).isFalse();
+
+    waitForThread = ofMillis(300);
+    callFor(2, FEW);
+    assertThat(isBehind()).isTrue();
+
+    waitForThread = Duration.ZERO;
+    callFor(3, FEW);
+    assertThat(isBehind()).isFalse();
+  }
+
+  @Test
+  void aHostIsBehind_itHandsItsObjectsOverInSeconds() {
+    IntStream.range(600, 8000).forEach(i -> call("counter/" + i));
+    callFor(10, FEW);
+    waitForThread = ofMillis(300);
+    callFor(2, FEW);
+    host.shareWith("a-2");
+    host.steadyHosts.add("a-2");
+    List<String> staying =
+        OBJECTS.stream()
+            .filter(
+                it -> host.layout.crew(StubbedHost.SHARD).ownerOf(it).orElseThrow().equals("a-1"))
+            .limit(20)
+            .toList();
+
+    callFor(5, staying);
+
+    assertThat(host.invited).hasSizeGreaterThan(3000);
+  }
+
+  private boolean isBehind() {
+    return host.meters.get("tenure.host.behind").gauge().value() > 0;
+  }
+
+  @Test
   void whenOneObjectStaysFlooded_itsHostTakesObjectsAgain() {
     waitForThread = ofMillis(150);
 

@@ -27,8 +27,31 @@ class ShareSurveyTest {
     assertThat(finish(3, () -> {})).isEqualTo(2 * bytes);
   }
 
+  @Test
+  void aSurveyIsNotUrgent_itReadsSixteenTimesSlower_untilItBecomesSo() {
+    addLeases("before");
+    survey.measure(1, /* urgently= */ false);
+    assertThat(ticksUntilItEnds(1)).isBetween(49, 52);
+
+    survey.measure(2, /* urgently= */ false);
+    tick();
+    tick();
+    survey.measure(2, /* urgently= */ true);
+    assertThat(ticksUntilItEnds(2)).isLessThan(8);
+  }
+
+  private int ticksUntilItEnds(long number) {
+    int ticks = 0;
+    for (;
+        ticks < 100 && survey.report().map(it -> it.getSizes().getSurvey()).orElse(0L) != number;
+        ticks++) {
+      tick();
+    }
+    return ticks;
+  }
+
   private long finish(long number, Runnable afterFirstSlice) {
-    survey.measure(number);
+    survey.measure(number, /* urgently= */ true);
     loop.runFor(0);
     tick();
     afterFirstSlice.run();
