@@ -1,13 +1,12 @@
-// Happens: one of a region's three hosts loses a part of its core, and is then a little short. Its
+// Happens: one of a region's three hosts loses two thirds of its core, and is then a little short. Its
 //   neighbours have room, but its callers are refused for longer than they would keep trying.
 // Should: its neighbours take objects over so soon that no write waits 10 s.
 // Needs six cores.
-const { spawn } = require("child_process");
-const { check, defect, children, say, Cluster } = require("../lib");
-const { RTT, MILL, confine } = require("../lib/outage");
+const { check, defect, say, Cluster } = require("../lib");
+const { RTT, MILL, confine, crowd } = require("../lib/outage");
 const { Load, watch } = require("./lib/load");
 
-const RATE = 10500;
+const RATE = 6600;
 const OBJECTS = 30000;
 const BODY = JSON.stringify({ by: 1, workMicros: 150 });
 
@@ -30,7 +29,7 @@ check(async () => {
     if (seen.size === seen.add(`${call} ${text}`).size) defect(`${call} gave ${text} twice`);
   };
   const cheap = JSON.stringify({ by: 1, workMicros: 0 });
-  await new Load(a, 2000, { body: cheap, onAck }).flat((i) => `mill/o${i % OBJECTS}/add`, 200000);
+  await new Load(a, 2000, { body: cheap, onAck }).flat((i) => `mill/o${i % OBJECTS}/add`, 120000);
   [a1, a2, a3].forEach((host, core) => confine(host, [core]));
   [a, b, c, process.pid].forEach((other) => confine(other, [3, 4, 5]));
   const load = new Load(a, 20000, { body: BODY, onAck }).steady(RATE, skewed);
@@ -38,9 +37,8 @@ check(async () => {
 
   say("a1 shares its core");
   const since = Date.now();
-  const rival = `while kill -0 ${process.pid}; do :; done`;
-  children.push(spawn("sh", ["-c", rival], { stdio: "ignore" }));
-  confine(children.at(-1).pid, [0]);
+  crowd(0);
+  crowd(0);
   await watch(40, { load }, [a, a1, a2], 2);
   if (load.longest(since) < 0.4) throw new Error("a1 kept up");
   const figures = `the longest wait was ${load.longest(since)} s`;

@@ -116,7 +116,8 @@ final class RegionLoads {
         (shard, holding) -> {
           if (measured.contains(shard)) {
             expected.put(shard, holding.weight());
-            found.put(shard, holding.weightWith(reports.get(shard).getSizes().getTotalBytes()));
+            long bytes = reports.get(shard).getSizes().getTotalBytes();
+            found.put(shard, holding.weightWith((double) bytes));
           }
         });
     if (measured.containsAll(holdings.keySet())
