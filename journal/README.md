@@ -191,6 +191,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [The seconds after a loss](the-seconds-after-a-loss.md)
 - [The tail at `peak`, and the cost of an entry](the-tail-at-peak.md)
 - [The peak through 300 sites](three-hundred-sites.md)
+- [Why shares moved in a level cluster](level-shares.md)
 - [Tokens of identity providers](tokens-of-providers.md)
 - [Two processes with one id](two-processes-one-id.md)
 - [Two voters while a region is away](two-voters.md)

@@ -65,6 +65,12 @@ final class TrafficMeter {
     return traffic.build();
   }
 
+  float servedPerSecond(long passedNanos) {
+    String calls = MetricCatalog.BY_METHOD + "calls";
+    double served = sum(calls) - sum(calls, "code", "overloaded") - sum(calls, "code", "expired");
+    return (float) (rise("served", served) * 1e9 / passedNanos);
+  }
+
   /** The snapshot's counts are cumulative, both over time and from one bucket to the next. */
   private void addWaits(HistogramSnapshot snapshot, TrafficVitals.Builder traffic) {
     CountAtBucket[] buckets = snapshot.histogramCounts();

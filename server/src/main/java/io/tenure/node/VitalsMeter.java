@@ -94,6 +94,7 @@ final class VitalsMeter {
         .setRoomPercent(roomPercent(cpuPercent))
         .setIsBehind(
             meters.find("tenure.host.behind").gauges().stream().anyMatch(it -> it.value() > 0))
+        .setServedPerSecond(traffic.servedPerSecond(passedNanos))
         .setCallsPerSecond((int) ((calls - callsBefore) * 1e9 / passedNanos))
         .setApplication(application.get())
         .setTraffic(traffic.sample(passedNanos))

@@ -32,6 +32,8 @@ public final class Relief {
   /** A collection or a failover's backlog is over sooner. */
   private static final int SAMPLES_BEHIND = 5;
 
+  private static final double WEIGHT_OF_A_SAMPLE = 0.4;
+
   /** The objects of the last step have mostly moved by then. */
   private static final long STEP_NANOS = Duration.ofSeconds(15).toNanos();
 
@@ -52,6 +54,9 @@ public final class Relief {
     long behindNanos;
     long changedNanos;
     boolean wasRaised;
+
+    /** Calls a second for each core, over the last few samples. */
+    double served;
 
     /** How long it must keep up before it gets a quarter back. Each relapse doubles it. */
     long calmNanos = SHORTEST_CALM_NANOS;
@@ -75,12 +80,22 @@ public final class Relief {
     for (List<String> hosts : workforce.fit(Role.HOST).values()) {
       List<Report> region =
           hosts.stream().map(census::freshReportOf).flatMap(Optional::stream).toList();
+      region.forEach(host -> noteServed(host, workforce));
       region.forEach(host -> review(host, region, workforce));
     }
   }
 
-  private void review(Report host, List<Report> region, Workforce workforce) {
+  /** The calls that reach a host say nothing of its pace while they pile up there. */
+  private void noteServed(Report host, Workforce workforce) {
     State state = states.computeIfAbsent(idOf(host), _ -> new State());
+    float reported = host.getVitals().getServedPerSecond();
+    double sample =
+        (Float.isFinite(reported) ? Math.max(0, reported) : 0) / workforce.cores(idOf(host));
+    state.served += (state.served == 0 ? 1 : WEIGHT_OF_A_SAMPLE) * (sample - state.served);
+  }
+
+  private void review(Report host, List<Report> region, Workforce workforce) {
+    State state = states.get(idOf(host));
     boolean isBehind = host.getVitals().getIsBehind();
     state.samplesBehind = isBehind ? state.samplesBehind + 1 : 0;
     state.behindNanos = isBehind ? sampledNanos : state.behindNanos;
@@ -101,8 +116,8 @@ public final class Relief {
     List<Report> helpers =
         region.stream().filter(it -> partOf(idOf(it)) == 1 && hasRoom(it, workforce)).toList();
     double usualCalls =
-        helpers.stream().mapToDouble(it -> callsPerCore(it, workforce)).average().orElse(0);
-    double served = callsPerCore(host, workforce) / Math.max(1, usualCalls);
+        helpers.stream().mapToDouble(it -> states.get(idOf(it)).served).average().orElse(0);
+    double served = state.served / Math.max(1, usualCalls);
     if (state.quarters > 1
         && 2 * helpers.size() >= region.size()
         && served < FLOODED_TIMES_ITS_PART * partOf(idOf(host))) {
@@ -141,11 +156,6 @@ public final class Relief {
     return !host.getVitals().getIsBehind()
         && host.getVitals().getObstacle().isEmpty()
         && host.getVitals().getRoomPercent() >= LEAST_ROOM_PERCENT * workforce.cores(idOf(host));
-  }
-
-  private static double callsPerCore(Report host, Workforce workforce) {
-    return host.getTrafficMap().values().stream().mapToDouble(it -> it).sum()
-        / workforce.cores(idOf(host));
   }
 
   private static String idOf(Report host) {

@@ -163,8 +163,8 @@ class ReliefTest {
   private void keepsUp(String host) {
     reports
         .get(host)
-        .putTraffic(1, 16_000)
         .getVitalsBuilder()
+        .setServedPerSecond(16_000)
         .setIsBehind(false)
         .setRoomPercent(120);
   }
@@ -172,8 +172,8 @@ class ReliefTest {
   private void isBehind(String host, int callsPerSecond) {
     reports
         .get(host)
-        .putTraffic(1, callsPerSecond)
         .getVitalsBuilder()
+        .setServedPerSecond(callsPerSecond)
         .setIsBehind(true)
         .setRoomPercent(0);
   }
