@@ -23,8 +23,10 @@ import java.util.regex.Pattern;
  *
  * <p>The merges of tables get only what others leave, since they may be minutes late.
  *
- * <p>The compilers must keep their share. Code that they have thrown away is slow until they are
- * done, and the loops wait for locks that they hold. See journal/compiling-beside-calls.md.
+ * <p>On a large node the compilers must keep their share. Code that they have thrown away is slow
+ * until they are done, and the loops wait for locks that they hold. But the optimising compiler has
+ * a whole thread however small the node is, and on two cores it took as much as all calls for
+ * minutes. So on a small node it gets a smaller share. See journal/compiling-beside-calls.md.
  *
  * <p>The JVM and RocksDB start most of these threads, so they are found by name. See
  * journal/the-tail-at-peak.md.
@@ -34,7 +36,10 @@ final class BackgroundThreads {
       Pattern.compile(
           "\\d+ \\((ZWorker|C[12] Compiler|table-(writer|merger|reclaimer)|rocksdb:high|heap-pages)");
   private static final String MERGER = "(table-merger";
+  private static final String OPTIMISER = "(C2 Compiler";
   private static final int MOST_NICENESS = 19;
+  private static final int OPTIMISER_NICENESS = 10;
+  static final int MOST_CORES_OF_SMALL_NODE = 4;
   private static final File TASKS = new File("/proc/self/task");
   private static final Duration LOOK_INTERVAL = Duration.ofSeconds(2);
 
@@ -43,6 +48,11 @@ final class BackgroundThreads {
   static final int POLICY_FIELD = 38;
 
   private final Set<String> seen = new HashSet<>();
+  private final int cores;
+
+  BackgroundThreads(int cores) {
+    this.cores = cores;
+  }
 
   /** Does nothing on other systems. */
   static void start() {
@@ -52,7 +62,7 @@ final class BackgroundThreads {
   }
 
   private static void keepLooking() {
-    var threads = new BackgroundThreads();
+    var threads = new BackgroundThreads(Runtime.getRuntime().availableProcessors());
     while (true) {
       threads.classifyNewThreads();
       LockSupport.parkNanos(LOOK_INTERVAL.toNanos());
@@ -66,17 +76,23 @@ final class BackgroundThreads {
     ids.stream().filter(seen::add).forEach(this::classify);
   }
 
-  private void classify(String id) {
+  void classify(String id) {
     try {
       String stat = Files.readString(TASKS.toPath().resolve(id, "stat"), ISO_8859_1);
       if (NAMES.matcher(stat).lookingAt() && field(stat, POLICY_FIELD) == TimeSlice.SCHED_OTHER) {
-        int added = stat.contains(MERGER) ? MOST_NICENESS : 0;
-        TimeSlice.giveWay(
-            Long.parseLong(id), Math.min(field(stat, NICENESS_FIELD) + added, MOST_NICENESS));
+        int niceness = field(stat, NICENESS_FIELD) + addedNiceness(stat);
+        TimeSlice.giveWay(Long.parseLong(id), Math.min(niceness, MOST_NICENESS));
       }
     } catch (IOException _) {
       // The thread has ended.
     }
+  }
+
+  private int addedNiceness(String stat) {
+    if (stat.contains(MERGER)) {
+      return MOST_NICENESS;
+    }
+    return stat.contains(OPTIMISER) && cores <= MOST_CORES_OF_SMALL_NODE ? OPTIMISER_NICENESS : 0;
   }
 
   static int field(String stat, int index) {

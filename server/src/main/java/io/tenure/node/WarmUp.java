@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The first rounds gain most, and the node is cold only during those. It plays the rest while it
  * has nothing better to do. Real calls warm it as well, so they end the rehearsal, and no round
- * begins while they are kept waiting.
+ * begins while they are kept waiting. A long pause ends it too, since the real calls have then had
+ * the cores for long enough, and the rehearsal's edge gives up clients that stay silent.
  */
 final class WarmUp {
   private static final Logger log = LoggerFactory.getLogger(WarmUp.class);
@@ -49,13 +50,20 @@ final class WarmUp {
   private static final Duration PROMPT = Duration.ofMillis(20);
 
   private static final Duration PAUSE = Duration.ofMillis(500);
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(15);
 
   private final long startedNanos = System.nanoTime();
+  private final Duration longestPause;
   private volatile boolean isCold;
 
   /** A node that is not to warm up is never cold. */
   WarmUp(boolean isWanted) {
-    isCold = isWanted;
+    this(isWanted, LONGEST_PAUSE);
+  }
+
+  WarmUp(boolean isWanted, Duration longestPause) {
+    this.isCold = isWanted;
+    this.longestPause = longestPause;
   }
 
   /** Any thread may ask. */
@@ -111,12 +119,16 @@ final class WarmUp {
       }
       try (var rehearsal = new Rehearsal()) {
         int rounds = 0;
-        while (rounds < Rehearsal.ROUNDS && realCalls.getAsDouble() < ENOUGH_REAL_CALLS) {
+        long playedNanos = System.nanoTime();
+        while (rounds < Rehearsal.ROUNDS
+            && realCalls.getAsDouble() < ENOUGH_REAL_CALLS
+            && System.nanoTime() - playedNanos < longestPause.toNanos()) {
           isCold = rounds < ROUNDS_WHILE_COLD;
           boolean mayTakeCores = isCold() || CpuLoad.current() != CpuLoad.FULL;
           if (realCalls.getAsDouble() == 0 || (mayTakeCores && arePrompt(realLoops))) {
             rehearsal.playRound();
             rounds++;
+            playedNanos = System.nanoTime();
           } else {
             Thread.sleep(PAUSE);
           }

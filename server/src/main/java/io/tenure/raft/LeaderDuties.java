@@ -302,7 +302,11 @@ final class LeaderDuties {
       changeVoters(voters, survivors.get(), nowNanos);
     } else {
       peers
-          .bestHeir(betters(placement).stream().filter(voters::contains).toList(), nowNanos)
+          .bestHeir(
+              betters(placement).stream().filter(voters::contains).toList(),
+              engine.errands::usualNanos,
+              engine.raft::roundTripNanos,
+              nowNanos)
           .ifPresent(heir -> handOver(heir, "that is nearer home", nowNanos));
     }
   }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
@@ -116,13 +117,26 @@ final class PeerAnswers {
   /**
    * The first of the candidates that is steadily fit. Every change of leader makes the group wait,
    * so there is none while a better candidate has just returned, and will probably be fit soon.
+   * Neither is there while that one is so slow that it would only hand over again.
    */
-  Optional<ReplicaId> bestHeir(List<ReplicaId> bestFirst, long nowNanos) {
+  Optional<ReplicaId> bestHeir(
+      List<ReplicaId> bestFirst,
+      LongSupplier errandNanos,
+      ToLongFunction<ReplicaId> roundTripNanos,
+      long nowNanos) {
     return bestFirst.stream()
         .filter(peer -> fresh(peer, nowNanos).filter(it -> it.answer.getIsOnProbation()).isEmpty())
         .filter(peer -> isSteadilyFit(peer, nowNanos) || hasJustReturned(peer, nowNanos))
         .findFirst()
-        .filter(peer -> isSteadilyFit(peer, nowNanos));
+        .filter(peer -> isSteadilyFit(peer, nowNanos))
+        .filter(
+            peer -> !isTooSlow(peer, errandNanos.getAsLong(), roundTripNanos.applyAsLong(peer)));
+  }
+
+  /** Whether its slowness would cost more than its nearness saves. */
+  private boolean isTooSlow(ReplicaId peer, long errandNanos, long roundTripNanos) {
+    return Errands.isFarSlower(errandNanosOf(peer), errandNanos)
+        && errandNanosOf(peer) - errandNanos > roundTripNanos;
   }
 
   private boolean hasJustReturned(ReplicaId peer, long nowNanos) {

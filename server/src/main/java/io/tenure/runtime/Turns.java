@@ -44,6 +44,11 @@ public interface Turns {
     return false;
   }
 
+  /** How many turns have run here, which says how cold it is. */
+  default long finishedTurns() {
+    return 0;
+  }
+
   /** Whether there are threads beside the loop, on which a turn can {@link #await}. */
   default boolean canWait() {
     return false;

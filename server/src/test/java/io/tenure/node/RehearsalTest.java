@@ -70,6 +70,17 @@ class RehearsalTest {
     await().until(() -> !isRehearsing() && !warmUp.isCold());
   }
 
+  /** Its edge would give the silent clients up, and the next round would fail. */
+  @Test
+  void realCallsAreKeptWaitingForLong_theRehearsalEnds() {
+    var warmUp = new WarmUp(/* isWanted= */ true, Duration.ofSeconds(2));
+
+    warmUp.start(() -> false, () -> 1, List.of(_ -> {}));
+
+    await().atMost(Duration.ofSeconds(15)).until(() -> !warmUp.isCold());
+    assertThat(isPlaying()).isFalse();
+  }
+
   @Test
   void warmUpIsTurnedOff_theNodeIsNeverCold() {
     assertThat(new WarmUp(/* isWanted= */ false).isCold()).isFalse();

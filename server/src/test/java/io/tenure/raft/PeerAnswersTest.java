@@ -15,6 +15,8 @@ class PeerAnswersTest {
 
   private final PeerAnswers peers = new PeerAnswers(new ReplicaId("far", 0), 1, 0, 0);
   private long nowNanos;
+  private long ownErrandMillis;
+  private long peersErrandMillis;
   private Map<ReplicaId, Integer> roundTripMillis = Map.of();
 
   @Test
@@ -31,6 +33,18 @@ class PeerAnswersTest {
   @Test
   void homeAnswersButStaysUnfit_theNextBestIsTheHeirAfterAll() {
     assertThat(heirAfterSeconds(11, Map.of(HOME, false, NEAR, true))).contains(NEAR);
+  }
+
+  @Test
+  void homeIsFitButFarSlower_itGetsTheLeadOnlyOnceItIsQuick_orTheLeaderIsSlowToo() {
+    ownErrandMillis = 5;
+    peersErrandMillis = 160;
+    assertThat(heirAfterSeconds(20, Map.of(HOME, true, NEAR, true))).isEmpty();
+    ownErrandMillis = 60;
+    assertThat(heirAfterSeconds(1, Map.of(HOME, true, NEAR, true))).contains(HOME);
+    ownErrandMillis = 5;
+    peersErrandMillis = 20;
+    assertThat(heirAfterSeconds(1, Map.of(HOME, true, NEAR, true))).contains(HOME);
   }
 
   @Test
@@ -73,8 +87,19 @@ class PeerAnswersTest {
       nowNanos += Duration.ofMillis(250).toNanos();
       fitness.forEach(
           (peer, isFit) ->
-              peers.heard(peer, Answer.newBuilder().setFitToLead(isFit).build(), nowNanos));
+              peers.heard(
+                  peer,
+                  Answer.newBuilder()
+                      .setFitToLead(isFit)
+                      .setErrandNanos(millis(peersErrandMillis))
+                      .build(),
+                  nowNanos));
     }
-    return peers.bestHeir(List.of(HOME, NEAR), nowNanos);
+    return peers.bestHeir(
+        List.of(HOME, NEAR), () -> millis(ownErrandMillis), _ -> millis(30), nowNanos);
+  }
+
+  private static long millis(long millis) {
+    return Duration.ofMillis(millis).toNanos();
   }
 }

@@ -24,6 +24,10 @@ public final class Runners {
     return inUse.toList().stream().map(runner -> runner.activation).toList();
   }
 
+  public int count() {
+    return inUse.size();
+  }
+
   /** The live object is null until the claim has been granted. */
   TurnRunner takeFor(Activation activation, LiveObject live) {
     TurnRunner runner = spare.isEmpty() ? new TurnRunner(tenancy) : spare.removeLast();

@@ -54,6 +54,7 @@ public final class ShardClient implements DeploymentFence.ShardView {
   private final int shard;
   private final List<Request> awaitingTenancy = new ArrayList<>();
   private final LateRenewals lateRenewals;
+  private final SlowStart slowStart;
   private Tenancy tenancy;
   private TenancyFit fit;
   private IdleSweep sweep;
@@ -85,6 +86,7 @@ public final class ShardClient implements DeploymentFence.ShardView {
     this.shard = shard;
     this.warnedNanos = nanoTime();
     this.lateRenewals = new LateRenewals(nanoTime());
+    this.slowStart = new SlowStart(shared.turns(), nanoTime());
   }
 
   @Override
@@ -151,7 +153,14 @@ public final class ShardClient implements DeploymentFence.ShardView {
 
   /** Whether another host would serve a further object of this shard better. */
   public boolean declinesClaims() {
-    return shared.claimPolicy().declines() || isShardTooFar();
+    return shared.claimPolicy().declines() || isShardTooFar() || isTooColdToStandIn();
+  }
+
+  private boolean isTooColdToStandIn() {
+    return shared.turns().isCold()
+        && tenancy != null
+        && !isAtFront()
+        && slowStart.isExceeded(tenancy.runners.count(), nanoTime());
   }
 
   private boolean isShardTooFar() {

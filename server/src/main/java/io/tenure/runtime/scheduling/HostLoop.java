@@ -88,6 +88,11 @@ public final class HostLoop extends CarriedLoop implements Turns {
   }
 
   @Override
+  public long finishedTurns() {
+    return finishedTurns;
+  }
+
+  @Override
   public boolean canWait() {
     return true;
   }
