@@ -6,6 +6,7 @@ import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
 import io.tenure.edge.admission.WaitingCall;
 import io.tenure.edge.routing.CallSpans;
+import io.tenure.edge.routing.OpenCalls;
 import io.tenure.edge.routing.PendingCall;
 import io.tenure.edge.routing.Router;
 import io.tenure.edge.routing.Subscription;
@@ -27,6 +28,8 @@ import java.util.stream.Stream;
 final class SocketCalls {
   /** The room gets no events while it waits, and an owner that has let go answers much sooner. */
   private static final long LAST_ANSWERS_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private static final long HALF_OF_DEADLINE_NANOS = OpenCalls.DEADLINE_NANOS / 2;
 
   /** Each may wait for a shared read in its turn, so a longer pipeline stops sharing. */
   private static final int MOST_HELD_BACK = 8;
@@ -54,11 +57,15 @@ final class SocketCalls {
   /** The host ended the latest subscription because it was overloaded. */
   private boolean wasShed;
 
+  /** When a call was last found to have run out of time. */
+  private long expiredNanos;
+
   SocketCalls(Room room, Router router) {
     this.room = room;
     this.router = router;
     this.feed = room.feed;
     this.vacantReads = new VacantRoomReads(room, router);
+    this.expiredNanos = router.context.nanoTime() - HALF_OF_DEADLINE_NANOS;
   }
 
   Tracing tracing() {
@@ -70,6 +77,7 @@ final class SocketCalls {
   }
 
   void subscribed(Subscription subscription, List<String> readOnlyMethods) {
+    giveUpOldCallsIfSomeExpire();
     this.subscription = subscription;
     this.readOnlyMethods = MethodNames.of(readOnlyMethods);
     lastOrder = 0;
@@ -83,6 +91,22 @@ final class SocketCalls {
     List<SocketCall> earlier = unanswered();
     room.resumeRawSockets();
     earlier.forEach(SocketCall::resend);
+  }
+
+  /**
+   * A call that expires at the host ends the subscription, and so voids all the calls behind it. By
+   * the time that those are resent the next is about to expire, and none would ever run. So once
+   * calls expire, only those that have half of their time left are sent again.
+   */
+  private void giveUpOldCallsIfSomeExpire() {
+    if (router.context.nanoTime() - expiredNanos >= HALF_OF_DEADLINE_NANOS) {
+      return;
+    }
+    for (SocketCall call : unanswered()) {
+      if (!call.isFinished() && call.ageNanos() > HALF_OF_DEADLINE_NANOS) {
+        call.timeOut();
+      }
+    }
   }
 
   boolean isSubscribed() {
@@ -443,6 +467,12 @@ final class SocketCalls {
       room.lost(blameRoute);
     }
 
+    /** The reply is null if no host gave one. */
+    private boolean hasExpired(Reply reply) {
+      return ageNanos() >= OpenCalls.DEADLINE_NANOS
+          || (reply != null && reply.getStatus() == Status.EXPIRED);
+    }
+
     @Override
     protected void answered(Result result, Reply reply) {
       unlink();
@@ -453,6 +483,8 @@ final class SocketCalls {
       if (result.code() == Code.OK) {
         // A result does not overtake the events that came before it.
         feed.hurry(seat);
+      } else if (hasExpired(reply)) {
+        expiredNanos = router.context.nanoTime();
       }
       to.answer(tag, result);
       // A subscribed room with a seated member has no step to take.

@@ -22,7 +22,7 @@ import java.util.function.Function;
 /** All of a lane's unanswered calls. It bounds how many there are, and how long each may take. */
 public final class OpenCalls {
   /** As long as a failover may take, so that a client usually waits one out instead of failing. */
-  private static final long DEADLINE_NANOS = Duration.ofSeconds(10).toNanos();
+  public static final long DEADLINE_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** A turn must start this much sooner, so that its commit and its reply can still be in time. */
   static final int REPLY_MILLIS = 500;

@@ -204,7 +204,12 @@ public abstract class PendingCall {
     finish(new Result(code, ByteString.copyFromUtf8(detail), "", 0, hasUnknownAttempt), null);
   }
 
-  void timeOut() {
+  /** How long ago the edge took it. */
+  public final long ageNanos() {
+    return router.context.nanoTime() - startedNanos;
+  }
+
+  public final void timeOut() {
     giveUpAttempt();
     String cause =
         lastShard != 0 && router.calls.leaders.hasDiskTrouble(lastShard)
