@@ -1,0 +1,50 @@
+package io.tenure.admin;
+
+import io.tenure.wire.LogPosition;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What any node tells of the whole cluster, and lets be done to it. Any thread may call it. */
+public interface ClusterControls {
+  enum Change {
+    DRAIN,
+    CANCEL_DRAIN,
+    REMOVE
+  }
+
+  /** How a change has ended. */
+  sealed interface Outcome {
+    record Done() implements Outcome {}
+
+    record Refused(String why) implements Outcome {}
+
+    record NoSuchNode() implements Outcome {}
+
+    /** The change may have been made all the same. */
+    record NoAnswer() implements Outcome {}
+  }
+
+  CompletableFuture<Status> status();
+
+  /** Fails if no replica answers in time. */
+  CompletableFuture<StateReader.StatePage> state(String object, StateSelection wanted, int limit);
+
+  /** The same for the second copy that a shard keeps. */
+  CompletableFuture<StateReader.StatePage> secondCopy(
+      String object, int shard, StateSelection wanted, int limit);
+
+  /** What the object's code has logged after a position. Fails if no replica answers in time. */
+  CompletableFuture<LogReader.LogPage> log(String object, LogPosition after);
+
+  /** Everything, on a node that is not an edge. */
+  Reachability reachability();
+
+  CompletableFuture<Outcome> change(String node, Change change);
+
+  /** Done once the map has it. With an empty prefix, one that exists gains these regions. */
+  CompletableFuture<Outcome> declare(String jurisdiction, String prefix, List<String> regions);
+
+  /** Done once the first shard has none of these shares. Until then, ask again after no answer. */
+  CompletableFuture<Outcome> moveShares(int from, int to, BitSet shares);
+}
