@@ -16,6 +16,7 @@ import io.tenure.gateway.GatewayIntake;
 import io.tenure.host.Host;
 import io.tenure.host.HostDispatcher;
 import io.tenure.host.ResultRouter;
+import io.tenure.host.lease.ReturningLoad;
 import io.tenure.host.lease.Starvation;
 import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
@@ -165,6 +166,10 @@ final class HostRole {
 
   List<HostLoop> loops() {
     return running.stream().map(Running::loop).toList();
+  }
+
+  void watchReturningLoad(ReturningLoad load) {
+    running.forEach(it -> it.loop().execute(() -> it.host().watchReturningLoad(load::isUnderWay)));
   }
 
   void watchWarmUp(BooleanSupplier isCold) {

@@ -191,8 +191,13 @@ final class Node implements NodeControls {
     host.ifPresent(role -> role.watchForStarvation(wiring, NettyLoop.of(sockets.links)));
     if (host.isPresent() && options.warmsUp) {
       Address address = Address.returningLoad(options.id);
-      returningLoad =
-          Optional.of(wiring.start(address, NettyLoop.of(sockets.links), ReturningLoad::new));
+      ReturningLoad load =
+          wiring.start(
+              address,
+              NettyLoop.of(sockets.links),
+              context -> new ReturningLoad(context, this::areReplicasStarting));
+      host.get().watchReturningLoad(load);
+      returningLoad = Optional.of(load);
     }
     warmUp.start(
         () -> areReplicasStarting() && !WarmUp.hasCoresToSpare(), this::callsSoFar, servingLoops());

@@ -171,6 +171,11 @@ public final class Host implements Receiver {
     shared.claimPolicy().watchWarmUp(isCold);
   }
 
+  /** While that is under way, a cold host takes objects slowly. Call it on the host's loop. */
+  public void watchReturningLoad(BooleanSupplier isUnderWay) {
+    shared.claimPolicy().watchReturningLoad(isUnderWay);
+  }
+
   /**
    * For a host whose node has no store. Its whole region may have restarted with it, and the only
    * sign that the stores there have caught up is that they lead again. It declines claims until

@@ -192,6 +192,10 @@ public final class StubbedHost {
     host.watchNode(() -> isCatchingUp);
   }
 
+  public void setLoadIsReturning(boolean isReturning) {
+    host.watchReturningLoad(() -> isReturning);
+  }
+
   public void setNodeIsCold(boolean isCold) {
     host.watchWarmUp(() -> isCold);
   }

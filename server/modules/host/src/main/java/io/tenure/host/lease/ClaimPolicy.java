@@ -15,6 +15,7 @@ import java.util.function.BooleanSupplier;
 public final class ClaimPolicy {
   private BooleanSupplier nodeIsCatchingUp = () -> false;
   private BooleanSupplier nodeIsCold = () -> false;
+  private BooleanSupplier loadIsReturning = () -> false;
   private boolean isImpaired;
   private Starvation.State starvation = Starvation.State.WELL;
 
@@ -59,6 +60,15 @@ public final class ClaimPolicy {
    */
   public boolean isCold() {
     return nodeIsCold.getAsBoolean();
+  }
+
+  public void watchReturningLoad(BooleanSupplier isUnderWay) {
+    loadIsReturning = isUnderWay;
+  }
+
+  /** Whether other hosts are still running this one's objects. See {@link ReturningLoad}. */
+  public boolean hasStandIns() {
+    return loadIsReturning.getAsBoolean();
   }
 
   /** See {@link Host#awaitHomeLeaders}. */

@@ -6,6 +6,7 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Ping;
 import io.tenure.wire.Receiver;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /**
  * Tells whether other hosts still carry much of the load of a host that has just started.
@@ -15,8 +16,8 @@ import java.time.Duration;
  * all at once and on cold code. So a rolling restart has to wait. See journal/rolling-restarts.md.
  */
 public final class ReturningLoad implements Receiver {
-  /** A cold host takes so many calls a second without making any wait. */
-  public static final int NOTABLE_CALLS_PER_SECOND = 100;
+  /** With SQL and TypeScript, a cold host on full cores served only twice as many at first. */
+  public static final int NOTABLE_CALLS_PER_SECOND = 10;
 
   private static final long TICK_NANOS = Duration.ofMillis(250).toNanos();
   private static final int HOSTS_ASKED_PER_TICK = 4;
@@ -29,13 +30,16 @@ public final class ReturningLoad implements Receiver {
   private static final long SHORTEST_NANOS = Duration.ofSeconds(8).toNanos();
 
   private final Context context;
-  private final long startedNanos;
+  private final BooleanSupplier isCatchingUp;
+  private long startedNanos;
   private long heardNanos;
   private boolean isOver;
   private volatile boolean isUnderWay;
 
-  public ReturningLoad(Context context) {
+  /** Nothing is handed back while the node is catching up, so that time does not count. */
+  public ReturningLoad(Context context, BooleanSupplier isCatchingUp) {
     this.context = context;
+    this.isCatchingUp = isCatchingUp;
     startedNanos = context.nanoTime();
     heardNanos = startedNanos - WORD_LASTS_NANOS;
     context.loop().after(TICK_NANOS, this::tick);
@@ -63,6 +67,7 @@ public final class ReturningLoad implements Receiver {
 
   private void tick() {
     long nowNanos = context.nanoTime();
+    startedNanos = isCatchingUp.getAsBoolean() ? nowNanos : startedNanos;
     long ageNanos = nowNanos - startedNanos;
     isUnderWay = nowNanos - heardNanos < WORD_LASTS_NANOS && ageNanos < LONGEST_NANOS;
     isOver = !isUnderWay && ageNanos >= SHORTEST_NANOS;

@@ -153,13 +153,14 @@ public final class ShardClient implements DeploymentFence.ShardView {
 
   /** Whether another host would serve a further object of this shard better. */
   public boolean declinesClaims() {
-    return shared.claimPolicy().declines() || isShardTooFar() || isTooColdToStandIn();
+    return shared.claimPolicy().declines() || isShardTooFar() || isTooColdForMore();
   }
 
-  private boolean isTooColdToStandIn() {
+  /** A new cluster's hosts are all cold, and would only scatter their objects over its regions. */
+  private boolean isTooColdForMore() {
     return shared.turns().isCold()
         && tenancy != null
-        && !isAtFront()
+        && (!isAtFront() || shared.claimPolicy().hasStandIns())
         && slowStart.isExceeded(tenancy.runners.count(), nanoTime());
   }
 

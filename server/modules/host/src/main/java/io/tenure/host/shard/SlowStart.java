@@ -4,12 +4,12 @@ import io.tenure.runtime.Turns;
 import java.time.Duration;
 
 /**
- * Limits how many of another region's objects may wait for a standby whose code is still cold.
+ * Limits how many of a shard's objects may wait for a host whose code is still cold.
  *
  * <p>A loop's first turns take ten times as long as later ones, and no rehearsal can spare that,
  * since it is mostly the application's code. So the limit grows with the turns that the loop has
- * run. Beyond it the standby declines, and a warmer host takes the object. If none is left, the
- * standby has to take it after all. See journal/cold-hosts.md.
+ * run. Beyond it the host declines, and a warmer one takes the object. If none is left, this one
+ * has to take it after all. See journal/cold-hosts.md.
  */
 final class SlowStart {
   static final int FIRST_OBJECTS = 8;

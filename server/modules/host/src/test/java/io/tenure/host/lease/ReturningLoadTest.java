@@ -20,9 +20,10 @@ class ReturningLoadTest {
   private static final int OTHERS_SHARD = 3;
 
   private final ManualLoop loop = new ManualLoop();
-  private final ReturningLoad load = new ReturningLoad(context());
+  private final ReturningLoad load = new ReturningLoad(context(), () -> this.isCatchingUp);
   private List<Integer> shardsWithStrays = List.of();
   private int pings;
+  private boolean isCatchingUp;
 
   @Test
   void standbyServesItsObjects_isUnderWayUntilThatEnds_andNeverAgain() {
@@ -58,6 +59,19 @@ class ReturningLoadTest {
     loop.runFor(55_000);
 
     assertThat(load.isUnderWay()).isFalse();
+  }
+
+  /** After a long outage, the standbys start its objects only as it begins to catch up. */
+  @Test
+  void nodeCatchesUpForLong_itStillWaitsForItsObjects() {
+    isCatchingUp = true;
+    loop.runFor(60_000);
+    isCatchingUp = false;
+
+    shardsWithStrays = List.of(OWN_SHARD);
+    loop.runFor(1000);
+
+    assertThat(load.isUnderWay()).isTrue();
   }
 
   private void asked(Address host) {

@@ -14,6 +14,10 @@ import java.util.concurrent.Executor;
  * turn fills a slice. A busy object would then serve two calls a second, and a call that needs
  * three loads would take three seconds. So turns whose calls have had to wait get as much time
  * again as all other work, and the oldest call goes first. See journal/late-hosts.md.
+ *
+ * <p>A long row also takes breaks for the loop's other tasks. A join, a reply or a transaction's
+ * signal needs no turn, but would otherwise wait for a whole row at each of its steps. See
+ * journal/cold-hosts.md.
  */
 final class Rows {
   static final long SLICE_NANOS = 250_000;
@@ -23,6 +27,12 @@ final class Rows {
 
   /** The loop's other tasks wait while this is spent. */
   private static final long MOST_CREDIT_NANOS = Duration.ofMillis(100).toNanos();
+
+  /**
+   * Long enough for more cheap turns than a break lets in. So a flood of those still waits in the
+   * mailbox, where it is noticed.
+   */
+  private static final long BREAK_AFTER_NANOS = Duration.ofMillis(100).toNanos();
 
   /** The loop's part. */
   interface Runner {
@@ -61,6 +71,12 @@ final class Rows {
 
   private long creditedNanos;
 
+  /** What the row's own slices have taken since it began, or since its last break. */
+  private long unbrokenNanos;
+
+  /** A break has used up the task that would have begun the next row. */
+  private boolean hadBreak;
+
   /**
    * @param next has the loop run one task before those that are waiting, but after its timers
    */
@@ -90,8 +106,13 @@ final class Rows {
 
   /** The loop has moved to a new thread, perhaps in the middle of a row. */
   void resume() {
-    if (hasTurnsInRow() || isOldestOwed()) {
+    if (hasTurnsInRow() && unbrokenNanos >= BREAK_AFTER_NANOS) {
+      hadBreak = true;
+      askForRow();
+    } else if (hasTurnsInRow() || isOldestOwed()) {
       next.execute(continueRow);
+    } else if (hadBreak && !(fresh.isEmpty() && old.isEmpty())) {
+      askForRow();
     }
   }
 
@@ -103,15 +124,20 @@ final class Rows {
     }
   }
 
+  /** After a break it goes on with the same row. */
   private void beginRow() {
     isAskedFor = false;
-    rowAskedNanos = askedNanos;
-    freshInRow = fresh.size();
-    firstOldAfterRow = old.nextNumber();
+    unbrokenNanos = 0;
+    if (!hasTurnsInRow()) {
+      hadBreak = false;
+      rowAskedNanos = askedNanos;
+      freshInRow = fresh.size();
+      firstOldAfterRow = old.nextNumber();
+    }
     continueRow();
   }
 
-  /** A long row lets the loop's timers in now and then, but none of the tasks behind it. */
+  /** The loop's timers come in between two of these, but the tasks behind it only in a break. */
   private void continueRow() {
     runner.setRunning(true);
     long beganNanos = loop.nanoTime();
@@ -128,8 +154,10 @@ final class Rows {
         freshInRow--;
         nowNanos = runner.runSlice(fresh.remove(), nowNanos);
       } while (freshInRow > 0 && nowNanos - beganNanos < SLICE_NANOS);
+      unbrokenNanos += nowNanos - beganNanos;
     } else if (hasOldInRow()) {
       nowNanos = runOld(old.first(), nowNanos);
+      unbrokenNanos += nowNanos - beganNanos;
     }
     runner.setRunning(false);
     isLate = nowNanos - rowAskedNanos > LATE_NANOS;

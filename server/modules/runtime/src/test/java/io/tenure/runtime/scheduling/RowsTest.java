@@ -79,6 +79,29 @@ class RowsTest {
   }
 
   @Test
+  void aRowTakesTwoSeconds_theLoopsOtherTasksWaitForAFractionOfIt() {
+    repeatOtherWork(0);
+    for (int i = 0; i < 2000; i++) {
+      keepCalling();
+    }
+    loop.runFor(10_000);
+
+    assertThat(passMillis).hasSizeGreaterThan(40).allMatch(millis -> millis <= 250);
+  }
+
+  @Test
+  void aTurnComesInTheBreakOfALongRow_itRunsOnceThatRowHasEnded() {
+    var ends = new ArrayList<Long>();
+    for (int i = 0; i < 350; i++) {
+      queueUp(1, 0, rows::add, new ArrayList<>());
+    }
+    loop.execute(() -> queueUp(1, loop.nanoTime(), rows::add, ends));
+    loop.runFor(1000);
+
+    assertThat(ends).containsExactly(351 * MILLI);
+  }
+
+  @Test
   void theLoopIsPrompt_aFloodedObjectGetsOneSliceInAPass() {
     repeatOtherWork(0);
     queueUp(100, 0, rows::add, new ArrayList<>());

@@ -92,6 +92,15 @@ class SlowStartTest {
     assertThat(servedOf(200, /* mayDecline= */ true)).isEqualTo(200);
   }
 
+  /** As when a deploy has the standbys release all that they run. */
+  @Test
+  void hostIsAtHome_butOthersStillRunItsObjects_itTakesOnlyAFew() {
+    host.setLoadIsReturning(true);
+    loop.runFor(1000);
+
+    assertThat(servedOf(200, /* mayDecline= */ true)).isEqualTo(8);
+  }
+
   private void becomeStandby() {
     ClusterMap.Builder map = host.layout.map().toBuilder();
     map.addNodes(NodeInfo.newBuilder().setId("b-1").setRegion("b"));
