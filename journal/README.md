@@ -111,6 +111,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Memory and quarantine](memory-and-quarantine.md)
 - [Holding back what has ended a host](holding-back.md)
 - [Who waits on a late host](late-hosts.md)
+- [Cold hosts on small nodes](cold-hosts.md)
 - [Merging a table's files](merging-tables.md)
 - [Moving objects between shards](moving-objects.md)
 - [Moving shares between shards](moving-shares.md)

@@ -38,4 +38,4 @@ Forbidding the compiler's bets (`PerMethodTrapLimit=0`) left it 3.7 core-seconds
 
 ## Taken back
 
-At full size, the less the optimiser got, the longer a failover took: [9 s in the idle class, and 15 to 25 s on one core](failover-at-full-size.md#what-failed). It has its usual priority again.
+At full size, the less the optimiser got, the longer a failover took: [9 s in the idle class, and 15 to 25 s on one core](failover-at-full-size.md#what-failed). It has its usual priority again, [except on nodes with at most four cores](cold-hosts.md).

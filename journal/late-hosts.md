@@ -54,7 +54,7 @@ A cluster that lacks the cores for its load while it is cold still breaks the 10
 
 The longest waits that remain in the check are sums. A cut costs 3.4 s until its detour, and a transaction that has lost a callee keeps its locks for up to 5 s more.
 
-Two causes of waits in a rolling restart were seen, and neither is mended:
+Two causes of waits in a rolling restart were seen, and were [mended later](cold-hosts.md):
 
 - A node takes all its leads back about four seconds after it has been let in, just as its clients return. In two runs on full cores it then handed several over again as too slow. The leader knows that node's errands, and could wait until they are quick.
 - `/readyz` waits only for shards with 100 calls a second each. In the crossed run, whose shards have fewer, a cold node counted as ready with none of its objects, and got two regions' at once. Its writes then took 3 to 5 s.

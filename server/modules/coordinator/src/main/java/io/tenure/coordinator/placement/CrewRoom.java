@@ -20,8 +20,11 @@ final class CrewRoom {
   /** An heir has the backlog of the seconds without an owner to run, besides the new calls. */
   private static final int BURST = 2;
 
-  /** With fewer calls, a host's use of the CPU is mostly not their doing. */
-  private static final int LEAST_CALLS_PER_SECOND = 500;
+  /**
+   * With fewer calls, only a part of a host's use of the CPU is put down to them. So few calls to
+   * TypeScript or SQL can already be half of what a small host serves.
+   */
+  private static final int LEAST_CALLS_PER_SECOND = 100;
 
   /**
    * Even a full machine gives some time to further work. So hosts that are all full count alike.
@@ -86,7 +89,7 @@ final class CrewRoom {
   private static double loadOf(int calls, Report report) {
     double allCalls = report.getTrafficMap().values().stream().mapToDouble(it -> it).sum();
     int used = Math.clamp(report.getVitals().getCpuPercent(), 0, MOST_PERCENT);
-    return allCalls < LEAST_CALLS_PER_SECOND ? 0 : used * (calls / allCalls);
+    return used * (calls / Math.max(allCalls, LEAST_CALLS_PER_SECOND));
   }
 
   /** A node that is not ready is catching up or warming up, and needs its cores for that. */

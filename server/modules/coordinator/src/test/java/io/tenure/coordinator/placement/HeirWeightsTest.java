@@ -71,6 +71,26 @@ class HeirWeightsTest {
   }
 
   @Test
+  void callsAreFewButCostly_aFullRefugeStillTakesNextToNothing() {
+    setCallsAtHome(150);
+    setRoom("b1", 0);
+
+    pass(3);
+
+    assertThat(percentOf("b1", REGION_LOST)).isLessThan(10);
+  }
+
+  @Test
+  void thereAreHardlyAnyCalls_theRefugeTakesAllHoweverFull() {
+    setCallsAtHome(2);
+    setRoom("b1", 0);
+
+    pass(10);
+
+    assertThat(percentOf("b1", REGION_LOST)).isEqualTo(100);
+  }
+
+  @Test
   void neighbourIsFull_theOtherTakesALostHostsObjects() {
     long ownPercent = percentOf("a2", _ -> true);
     setRoom("a2", 0);
@@ -139,6 +159,10 @@ class HeirWeightsTest {
     pass(3);
 
     assertThat(map.getGroups(0).getHeirWeightsList()).isEmpty();
+  }
+
+  private void setCallsAtHome(int perSecond) {
+    List.of("a1", "a2", "a3").forEach(host -> reports.get(host).putTraffic(SHARD, perSecond));
   }
 
   private void setRoom(String host, int percent) {
