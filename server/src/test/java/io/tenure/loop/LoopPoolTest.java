@@ -186,6 +186,68 @@ class LoopPoolTest {
   }
 
   @Test
+  void aTeamsLoopsAreReady_theyGoInARow_unlessTheirLastTurnsWereLong() {
+    var own = new LoopPool("one", 1);
+    try (var sender = own.newLoop();
+        var leader = own.newLoop();
+        var usual = own.newLoop();
+        var member = own.newLoop()) {
+      leader.joinTeam();
+      member.joinTeam();
+      int passedAfterBrief = 0;
+      int passedAfterLong = 0;
+      for (int i = 0; i < 100; i++) {
+        passedAfterBrief += followsAfterTurnOf(0, sender, leader, usual, member) ? 1 : 0;
+        passedAfterLong += followsAfterTurnOf(1_000_000, sender, leader, usual, member) ? 1 : 0;
+      }
+
+      assertThat(passedAfterBrief).isGreaterThan(50);
+      assertThat(passedAfterLong).isLessThan(50);
+    }
+  }
+
+  private static boolean followsAfterTurnOf(
+      long turnNanos, Loop sender, Loop leader, Loop usual, Loop member) {
+    var hasPassed = new CompletableFuture<Boolean>();
+    var usualHasRun = new CompletableFuture<Void>();
+    member.execute(
+        () -> {
+          LockSupport.parkNanos(turnNanos);
+          sender.execute(
+              () -> {
+                leader.execute(() -> {});
+                usual.execute(() -> usualHasRun.complete(null));
+                member.execute(() -> hasPassed.complete(!usualHasRun.isDone()));
+              });
+        });
+    usualHasRun.join();
+    return hasPassed.join();
+  }
+
+  @Test
+  void aTeamsLeaderBlocks_thoseThatWaitedForItAreFreed() {
+    first.joinTeam();
+    second.joinTeam();
+    for (int i = 0; i < 50; i++) {
+      CompletableFuture.runAsync(() -> {}, first).join();
+      CompletableFuture.runAsync(() -> {}, second).join();
+      var release = new Semaphore(0);
+      var beside = new CompletableFuture<Void>();
+      first.execute(
+          () -> {
+            second.execute(() -> beside.complete(null));
+            release.acquireUninterruptibly();
+          });
+
+      try {
+        assertThat(beside).succeedsWithin(PATIENCE);
+      } finally {
+        release.release();
+      }
+    }
+  }
+
+  @Test
   void aLoopsTurnHasEnded_itsThreadNoLongerCountsAsItsOwn() {
     var own = new LoopPool("one", 1);
     try (var earlier = own.newLoop();
@@ -215,6 +277,7 @@ class LoopPoolTest {
     var own = new LoopPool("many", 3);
     List<CarriedLoop> loops = IntStream.range(0, 6).mapToObj(_ -> own.newLoop()).toList();
     loops.get(0).goFirst();
+    loops.subList(3, 6).forEach(CarriedLoop::joinTeam);
     List<CompletableFuture<Void>> relays = new ArrayList<>();
     for (int seed = 0; seed < 3; seed++) {
       relays.add(new CompletableFuture<>());

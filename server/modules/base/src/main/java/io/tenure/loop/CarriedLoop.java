@@ -59,10 +59,11 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
 
   volatile long readySinceNanos;
 
-  private volatile boolean isPassedByCommits;
+  volatile boolean isPassedByCommits;
+  volatile boolean isInTeam;
 
-  /** It is not set after a turn that was long, so that nobody can keep the other loops waiting. */
-  volatile boolean mayGoFirst;
+  /** A loop whose last turn was long neither goes first nor waits with its team. */
+  volatile boolean wasBrief;
 
   /** The subclass must call {@link #start} once it is built. */
   protected CarriedLoop(LoopPool pool) {
@@ -122,6 +123,11 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
    */
   public final void goFirst() {
     isPassedByCommits = true;
+  }
+
+  /** For the loops of a pool that all run the same code. See {@link Team}. */
+  public final void joinTeam() {
+    isInTeam = true;
   }
 
   /** Drops what is waiting, and waits for the task that is running, unless that is the caller. */
@@ -235,7 +241,7 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
       drop();
     } else {
       long endedNanos = next.readClock();
-      mayGoFirst = isPassedByCommits && endedNanos - begunNanos < TURN_NANOS / 2;
+      wasBrief = endedNanos - begunNanos < TURN_NANOS / 2;
       release(endedNanos);
     }
   }

@@ -53,13 +53,21 @@ final class Carrier implements Watch.Sleep {
     try {
       do {
         for (CarriedLoop loop = pool.next(readClock()); loop != null; ) {
-          giveTurn(loop);
+          giveTurns(loop);
           loop = pool.next(clockNanos);
         }
       } while (pool.rest(this));
       working.stop();
     } catch (CarriedLoop.ThreadReplaced _) {
       // The pool has forgotten this thread.
+    }
+  }
+
+  private void giveTurns(CarriedLoop first) {
+    long begunNanos = clockNanos;
+    for (CarriedLoop loop = first; loop != null; ) {
+      giveTurn(loop);
+      loop = pool.nextInRow(loop, begunNanos, clockNanos);
     }
   }
 

@@ -24,7 +24,10 @@ import java.util.stream.Stream;
  */
 public final class LoopPool {
   /** A loop that has been ready for so long is worth the waking of another thread. */
-  private static final long HELP_AFTER_NANOS = 600_000;
+  private static final long HELP_AFTER_NANOS = 1_000_000;
+
+  /** A thread that has been called may still be on its way for so long. */
+  private static final long ARRIVAL_NANOS = 600_000;
 
   /** While help is rarely needed, it costs little to call it sooner. */
   private static final long RARE_HELP_AFTER_NANOS = 150_000;
@@ -43,6 +46,7 @@ public final class LoopPool {
 
   private final Queue<CarriedLoop> ready = new ConcurrentLinkedQueue<>();
   private final Queue<CarriedLoop> hurried = new ConcurrentLinkedQueue<>();
+  private final Team team = new Team();
   private final AtomicInteger awake = new AtomicInteger();
   private final Deque<Carrier> spares = new ConcurrentLinkedDeque<>();
 
@@ -111,7 +115,10 @@ public final class LoopPool {
   /** The loop is ready, and nobody else has it. Any thread may call this. */
   void offer(CarriedLoop loop, long nowNanos) {
     loop.readySinceNanos = nowNanos;
-    (loop.mayGoFirst ? hurried : ready).add(loop);
+    if (loop.isInTeam && loop.wasBrief && team.tryToEnlist(loop, nowNanos)) {
+      return;
+    }
+    (loop.isPassedByCommits && loop.wasBrief ? hurried : ready).add(loop);
     // A thread that is coming to rest looks at the queue once it no longer counts as awake.
     if (awake.get() == 0 && !deadlines.isBeatJustAfter(nowNanos)) {
       callWatcher();
@@ -120,22 +127,58 @@ public final class LoopPool {
 
   /** For a thread between two turns. Returns null if no loop is ready. */
   CarriedLoop next(long nowNanos) {
+    queueWhatIsDue(nowNanos);
+    CarriedLoop loop = hurried.poll();
+    loop = loop != null ? loop : ready.poll();
+    if (loop != null) {
+      provideForTheRest(nowNanos);
+    }
+    return loop;
+  }
+
+  /**
+   * For a thread that has given this loop a turn. Returns the one of its {@link Team} that follows
+   * at once, or null. A row takes only those that were ready when it began, so it ends.
+   */
+  CarriedLoop nextInRow(CarriedLoop last, long rowBegunNanos, long nowNanos) {
+    CarriedLoop loop = last.isInTeam ? team.passOn(last, nowNanos) : null;
+    if (loop == null) {
+      return null;
+    } else if (loop.readySinceNanos - rowBegunNanos > 0) {
+      ready.add(loop);
+      return null;
+    }
+    queueWhatIsDue(nowNanos);
+    provideForTheRest(nowNanos);
+    return loop;
+  }
+
+  private void queueWhatIsDue(long nowNanos) {
     if (deadlines.takeIfDue(nowNanos)) {
       for (CarriedLoop loop : loops) {
         loop.offerIfDue(nowNanos);
       }
     }
-    CarriedLoop loop = hurried.poll();
-    loop = loop != null ? loop : ready.poll();
-    if (loop != null) {
-      lookIfDue(nowNanos);
-      boolean isRare = nowNanos - calledNanos > RARE_NANOS;
-      if (hasWaited(isRare ? RARE_HELP_AFTER_NANOS : HELP_AFTER_NANOS, nowNanos)
-          && awake.get() < cores) {
-        callHelp(nowNanos);
-      }
+    queueLateMembers(nowNanos);
+  }
+
+  /** Returns whether there were any. */
+  private boolean queueLateMembers(long nowNanos) {
+    boolean hasQueued = false;
+    for (CarriedLoop late = team.takeLate(nowNanos); late != null; late = team.takeLate(nowNanos)) {
+      hasQueued = ready.add(late);
     }
-    return loop;
+    return hasQueued;
+  }
+
+  /** For a thread that is about to be busy. */
+  private void provideForTheRest(long nowNanos) {
+    lookIfDue(nowNanos);
+    boolean isRare = nowNanos - calledNanos > RARE_NANOS;
+    if (hasWaited(isRare ? RARE_HELP_AFTER_NANOS : HELP_AFTER_NANOS, nowNanos)
+        && awake.get() < cores) {
+      callHelp(nowNanos);
+    }
   }
 
   void noteTurn(long tookNanos) {
@@ -149,7 +192,8 @@ public final class LoopPool {
   boolean relieve(long nowNanos) {
     boolean isUnwatched = watch != null && watcher.get() == null;
     boolean isNeglected =
-        hasWaited(HELD_UP_NANOS, nowNanos)
+        queueLateMembers(nowNanos)
+            || hasWaited(HELD_UP_NANOS, nowNanos)
             || nowNanos - deadlines.nextNanos() > HELD_UP_NANOS
             || (isUnwatched && nowNanos - lookedNanos > HELD_UP_NANOS);
     if (isNeglected) {
@@ -237,9 +281,8 @@ public final class LoopPool {
     return loop != null && nowNanos - loop.readySinceNanos > nanos;
   }
 
-  /** One thread at a time, since the last one that was called may still be on its way. */
   private void callHelp(long nowNanos) {
-    if (nowNanos - calledNanos > HELP_AFTER_NANOS) {
+    if (nowNanos - calledNanos > ARRIVAL_NANOS) {
       calledNanos = nowNanos;
       if (!callWatcher() && !callSpare()) {
         startCarrierIfOfUse();

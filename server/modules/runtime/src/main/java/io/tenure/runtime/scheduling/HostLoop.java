@@ -67,6 +67,7 @@ public final class HostLoop extends CarriedLoop implements Turns {
     var sideThreads = new SideThreads(name + "-side", watchdog, this::endedAside);
     lanes = new SideLanes(this, limits, sideThreads::run, rows::add);
     watchdog.start();
+    joinTeam();
     start(/* sockets= */ null);
   }
 
