@@ -219,8 +219,8 @@ final class LeaderDuties {
   }
 
   private void makeWay(Placement placement, long nowNanos) {
-    Optional<ReplicaId> heir = peers.firstFit(placement.wantedVoters(), nowNanos);
-    if (heir.isPresent() && handOver(heir.get(), "it is stuck", nowNanos)) {
+    Optional<ReplicaId> successor = peers.firstFit(placement.wantedVoters(), nowNanos);
+    if (successor.isPresent() && handOver(successor.get(), "it is stuck", nowNanos)) {
       return;
     }
     if (nowNanos - stuckSinceNanos >= RETRY_NANOS) {
@@ -230,44 +230,45 @@ final class LeaderDuties {
 
   /**
    * It never just steps down: after a power loss no replica applies anything without a leader. And
-   * the heir must be able to serve at once, so the lead cannot go round among replaying replicas.
+   * the successor must be able to serve at once, so the lead cannot go round among replaying
+   * replicas.
    */
   private void makeWayForQuicker(Placement placement, Standing own, long nowNanos) {
     List<ReplicaId> voters =
         own.voters().stream().sorted(comparingInt(it -> placement.rank(it.node()))).toList();
-    Optional<ReplicaId> heir = peers.firstToHaveApplied(electedAtIndex, voters, nowNanos);
-    if (heir.isPresent()
+    Optional<ReplicaId> successor = peers.firstToHaveApplied(electedAtIndex, voters, nowNanos);
+    if (successor.isPresent()
         && nowNanos - idleUntilNanos >= 0
-        && engine.raft.urgeToStand(heir.get(), nowNanos)) {
+        && engine.raft.urgeToStand(successor.get(), nowNanos)) {
       idleUntilNanos = nowNanos + RETRY_NANOS;
       LOG.info(
           "Group {}: {} hands over to {}, because it is still applying its log",
           engine.context.group(),
           self,
-          heir.get());
+          successor.get());
     }
   }
 
   /**
-   * A backlog alone is no reason, since an heir would get the same load. This replica must also be
-   * far slower than the heir at the same small work.
+   * A backlog alone is no reason, since a successor would get the same load. This replica must also
+   * be far slower than the successor at the same small work.
    */
   private void makeWayIfSlow(long nowNanos) {
     boolean isFree = !relievers.isEmpty() && engine.raft.leads() && engine.term() == term;
     long errandNanos = isFree ? engine.errands.usualNanos() : 0;
-    ReplicaId heir =
+    ReplicaId successor =
         peers
-            .quickerHeir(errandNanos, relievers, engine.raft::roundTripNanos, nowNanos)
+            .quickerSuccessor(errandNanos, relievers, engine.raft::roundTripNanos, nowNanos)
             .orElse(null);
-    if (heir == null) {
+    if (successor == null) {
       slowSpell.end(nowNanos);
     } else if (slowSpell.extend(errandNanos, nowNanos)) {
-      long heirsNanos = peers.errandNanosOf(heir);
+      long successorsNanos = peers.errandNanosOf(successor);
       String why =
           "it is too slow to keep up: its errands take %d ms, and that one's %d"
-              .formatted(NANOSECONDS.toMillis(errandNanos), NANOSECONDS.toMillis(heirsNanos));
-      if (handOver(heir, why, nowNanos)) {
-        engine.context.shared().probation().begin(errandNanos, heirsNanos, nowNanos);
+              .formatted(NANOSECONDS.toMillis(errandNanos), NANOSECONDS.toMillis(successorsNanos));
+      if (handOver(successor, why, nowNanos)) {
+        engine.context.shared().probation().begin(errandNanos, successorsNanos, nowNanos);
         slowSpell.end(nowNanos);
       }
     }
@@ -281,18 +282,19 @@ final class LeaderDuties {
     if (beforeStop.isPresent()) {
       changeVoters(voters, beforeStop.get(), nowNanos);
     } else if (!wanted.contains(self) || isStopping()) {
-      // An heir spares the group an election, and a leader that is outside its quorums.
+      // A successor spares the group an election, and a leader that is outside its quorums.
       peers
           .firstFit(wanted.stream().filter(voters::contains).toList(), nowNanos)
-          .ifPresent(heir -> handOver(heir, "it is leaving", nowNanos));
+          .ifPresent(successor -> handOver(successor, "it is leaving", nowNanos));
     } else if (engine.context.cannotSave()) {
-      // It cannot vote for its heir. Until all the others can, it is more useful answering reads.
+      // It cannot vote for its successor. Until all the others can, it is more useful answering
+      // reads.
       List<ReplicaId> others = peersAmong(voters);
       peers
           .firstFit(wanted.stream().filter(others::contains).toList(), nowNanos)
           .filter(_ -> others.size() > 1)
           .filter(_ -> others.stream().allMatch(it -> peers.isWitness(it, nowNanos)))
-          .ifPresent(heir -> handOver(heir, "its disk takes no writes", nowNanos));
+          .ifPresent(successor -> handOver(successor, "its disk takes no writes", nowNanos));
     } else if (!asMapped
         && !isMapOutdated
         && TwoVoters.mayChange(voters, wanted)
@@ -302,12 +304,12 @@ final class LeaderDuties {
       changeVoters(voters, survivors.get(), nowNanos);
     } else {
       peers
-          .bestHeir(
+          .bestSuccessor(
               betters(placement).stream().filter(voters::contains).toList(),
               engine.errands::usualNanos,
               engine.raft::roundTripNanos,
               nowNanos)
-          .ifPresent(heir -> handOver(heir, "that is nearer home", nowNanos));
+          .ifPresent(successor -> handOver(successor, "that is nearer home", nowNanos));
     }
   }
 
@@ -350,13 +352,17 @@ final class LeaderDuties {
     return engine.context.shared().stopping().get();
   }
 
-  private boolean handOver(ReplicaId heir, String why, long nowNanos) {
-    boolean begun = engine.raft.handOverTo(heir, nowNanos);
-    peers.distrustFitness(heir);
+  private boolean handOver(ReplicaId successor, String why, long nowNanos) {
+    boolean begun = engine.raft.handOverTo(successor, nowNanos);
+    peers.distrustFitness(successor);
     if (begun) {
       idleUntilNanos = nowNanos + RETRY_HAND_OVER_NANOS;
       LOG.info(
-          "Group {}: {} hands over to {}, because {}", engine.context.group(), self, heir, why);
+          "Group {}: {} hands over to {}, because {}",
+          engine.context.group(),
+          self,
+          successor,
+          why);
     }
     return begun;
   }

@@ -90,7 +90,7 @@ final class PeerAnswers {
    * the first that is fit and about as quick, since a worse one would only have to hand over again.
    * One that is farther away than another must also save more time than its distance adds.
    */
-  Optional<ReplicaId> quickerHeir(
+  Optional<ReplicaId> quickerSuccessor(
       long errandNanos,
       List<ReplicaId> bestFirst,
       ToLongFunction<ReplicaId> roundTripNanos,
@@ -119,7 +119,7 @@ final class PeerAnswers {
    * so there is none while a better candidate has just returned, and will probably be fit soon.
    * Neither is there while that one is so slow that it would only hand over again.
    */
-  Optional<ReplicaId> bestHeir(
+  Optional<ReplicaId> bestSuccessor(
       List<ReplicaId> bestFirst,
       LongSupplier errandNanos,
       ToLongFunction<ReplicaId> roundTripNanos,

@@ -20,69 +20,69 @@ class PeerAnswersTest {
   private Map<ReplicaId, Integer> roundTripMillis = Map.of();
 
   @Test
-  void homeIsSilent_theNextBestIsTheHeir() {
-    assertThat(heirAfterSeconds(3, Map.of(NEAR, true))).contains(NEAR);
+  void homeIsSilent_theNextBestIsTheSuccessor() {
+    assertThat(successorAfterSeconds(3, Map.of(NEAR, true))).contains(NEAR);
   }
 
   @Test
   void homeHasJustReturned_theLeaderWaitsForItAndHandsOverOnlyOnce() {
-    assertThat(heirAfterSeconds(4, Map.of(HOME, false, NEAR, true))).isEmpty();
-    assertThat(heirAfterSeconds(3, Map.of(HOME, true, NEAR, true))).contains(HOME);
+    assertThat(successorAfterSeconds(4, Map.of(HOME, false, NEAR, true))).isEmpty();
+    assertThat(successorAfterSeconds(3, Map.of(HOME, true, NEAR, true))).contains(HOME);
   }
 
   @Test
-  void homeAnswersButStaysUnfit_theNextBestIsTheHeirAfterAll() {
-    assertThat(heirAfterSeconds(11, Map.of(HOME, false, NEAR, true))).contains(NEAR);
+  void homeAnswersButStaysUnfit_theNextBestIsTheSuccessorAfterAll() {
+    assertThat(successorAfterSeconds(11, Map.of(HOME, false, NEAR, true))).contains(NEAR);
   }
 
   @Test
   void homeIsFitButFarSlower_itGetsTheLeadOnlyOnceItIsQuick_orTheLeaderIsSlowToo() {
     ownErrandMillis = 5;
     peersErrandMillis = 160;
-    assertThat(heirAfterSeconds(20, Map.of(HOME, true, NEAR, true))).isEmpty();
+    assertThat(successorAfterSeconds(20, Map.of(HOME, true, NEAR, true))).isEmpty();
     ownErrandMillis = 60;
-    assertThat(heirAfterSeconds(1, Map.of(HOME, true, NEAR, true))).contains(HOME);
+    assertThat(successorAfterSeconds(1, Map.of(HOME, true, NEAR, true))).contains(HOME);
     ownErrandMillis = 5;
     peersErrandMillis = 20;
-    assertThat(heirAfterSeconds(1, Map.of(HOME, true, NEAR, true))).contains(HOME);
+    assertThat(successorAfterSeconds(1, Map.of(HOME, true, NEAR, true))).contains(HOME);
   }
 
   @Test
-  void theLeaderIsSlow_theBestPeerIsItsHeir_unlessThatIsSlowToo() {
-    assertThat(heirByErrandMillis(50, 3, 3)).contains(HOME);
-    assertThat(heirByErrandMillis(50, 30, 3)).contains(HOME);
-    assertThat(heirByErrandMillis(400, 90, 3)).contains(NEAR);
-    assertThat(heirByErrandMillis(400, 0, 3)).contains(NEAR);
+  void theLeaderIsSlow_theBestPeerIsItsSuccessor_unlessThatIsSlowToo() {
+    assertThat(successorByErrandMillis(50, 3, 3)).contains(HOME);
+    assertThat(successorByErrandMillis(50, 30, 3)).contains(HOME);
+    assertThat(successorByErrandMillis(400, 90, 3)).contains(NEAR);
+    assertThat(successorByErrandMillis(400, 0, 3)).contains(NEAR);
   }
 
   @Test
-  void noPeerIsFarQuicker_orTheLeaderIsNotSlow_thereIsNoHeir() {
-    assertThat(heirByErrandMillis(400, 150, 110)).isEmpty();
-    assertThat(heirByErrandMillis(30, 1, 1)).isEmpty();
-    assertThat(heirByErrandMillis(400, 0, 0)).isEmpty();
+  void noPeerIsFarQuicker_orTheLeaderIsNotSlow_thereIsNoSuccessor() {
+    assertThat(successorByErrandMillis(400, 150, 110)).isEmpty();
+    assertThat(successorByErrandMillis(30, 1, 1)).isEmpty();
+    assertThat(successorByErrandMillis(400, 0, 0)).isEmpty();
   }
 
   @Test
-  void onlyTheFartherPeerIsQuick_itIsTheHeirIfThatSavesMoreThanItsDistance_orNoOtherCanLead() {
+  void onlyTheFartherPeerIsQuick_itIsTheSuccessorIfThatSavesMoreThanItsDistance_orNoOtherCanLead() {
     roundTripMillis = Map.of(HOME, 30, NEAR, 150);
 
-    assertThat(heirByErrandMillis(56, 50, 12)).isEmpty();
-    assertThat(heirByErrandMillis(200, 50, 12)).contains(NEAR);
-    assertThat(heirByErrandMillis(56, 0, 12)).contains(NEAR);
+    assertThat(successorByErrandMillis(56, 50, 12)).isEmpty();
+    assertThat(successorByErrandMillis(200, 50, 12)).contains(NEAR);
+    assertThat(successorByErrandMillis(56, 0, 12)).contains(NEAR);
   }
 
-  private Optional<ReplicaId> heirByErrandMillis(long own, long home, long near) {
+  private Optional<ReplicaId> successorByErrandMillis(long own, long home, long near) {
     Answer.Builder fit = Answer.newBuilder().setFitToLead(true);
     peers.heard(HOME, fit.setErrandNanos(Duration.ofMillis(home).toNanos()).build(), nowNanos);
     peers.heard(NEAR, fit.setErrandNanos(Duration.ofMillis(near).toNanos()).build(), nowNanos);
-    return peers.quickerHeir(
+    return peers.quickerSuccessor(
         Duration.ofMillis(own).toNanos(),
         List.of(HOME, NEAR),
         it -> Duration.ofMillis(roundTripMillis.getOrDefault(it, 0)).toNanos(),
         nowNanos);
   }
 
-  private Optional<ReplicaId> heirAfterSeconds(int seconds, Map<ReplicaId, Boolean> fitness) {
+  private Optional<ReplicaId> successorAfterSeconds(int seconds, Map<ReplicaId, Boolean> fitness) {
     for (int probe = 0; probe < 4 * seconds; probe++) {
       nowNanos += Duration.ofMillis(250).toNanos();
       fitness.forEach(
@@ -95,7 +95,7 @@ class PeerAnswersTest {
                       .build(),
                   nowNanos));
     }
-    return peers.bestHeir(
+    return peers.bestSuccessor(
         List.of(HOME, NEAR), () -> millis(ownErrandMillis), _ -> millis(30), nowNanos);
   }
 
