@@ -129,13 +129,6 @@ public record Invocation(
     return new Invocation(body, fromQuery, home, quorum, who, span, strings, bytesArgument);
   }
 
-  /** The same call, whose argument of this name came as plain bytes. The name may be null. */
-  public Invocation withBytesIn(String name) {
-    return name == null
-        ? this
-        : new Invocation(body, fromQuery, home, quorum, caller, span, strings, name);
-  }
-
   /** "type/name". */
   public String object() {
     return body.object();

@@ -45,8 +45,7 @@ public final class EraseCommand implements Callable<Integer> {
   Path file;
 
   // Saves waiting for the stores. Off so that an exit code of 0 means that the data is gone. Give
-  // it
-  // in a script that erases often. The wait is timed in journal/erasure.md.
+  // it in a script that erases often. The wait is timed in journal/erasure.md.
   @Option(
       names = "--no-wait",
       description = "Returns once the objects are deleted. The rest goes on by itself.")

@@ -109,11 +109,7 @@ public final class GuardedState implements TurnState {
     whoMayNotWrite = "the turn of a GET";
   }
 
-  public void allowWrites() {
-    writable = true;
-  }
-
-  /** The same, but a raw message whose token may only read may change nothing but sockets. */
+  /** Allows writes, but a raw message whose token may only read may change nothing but sockets. */
   public void allowWritesOfCaller() {
     if (arguments.reading() == Arguments.Reading.RAW_FROM_READER) {
       mayUseSockets = true;
