@@ -98,3 +98,13 @@ export class Patient extends DurableObject {
     return `${this.config("faults")}/${this.name}`;
   }
 }
+
+/** Only in a batch does one call's code follow another's before any promise is settled. */
+let callsInTrip = 0;
+
+export class Trip extends DurableObject {
+  place() {
+    queueMicrotask(() => (callsInTrip = 0));
+    return ++callsInTrip;
+  }
+}

@@ -1,5 +1,6 @@
 package io.tenure.runtime;
 
+import io.tenure.loop.Loop;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -12,12 +13,14 @@ public interface Forecast {
   /**
    * What the host knows of the call.
    *
+   * @param loop that of its turn. Only calls of one loop are run together
    * @param object as "type/name"
    * @param instance the object as it is now, if the call is its next. Otherwise null
    * @param previous that of an earlier call which is still waiting for the object, or null
    * @param mayRun whether the host could start a turn for the call just now. Any thread may ask
    */
   record WaitingCall(
+      Loop loop,
       String object,
       String method,
       Arguments arguments,

@@ -24,6 +24,7 @@ final class Forecasts {
         .type()
         .forecast(
             new Forecast.WaitingCall(
+                tenancy.shared.context().loop(),
                 activation.object,
                 request.call.getMethod(),
                 request.work.arguments(request),

@@ -4,7 +4,6 @@ import io.tenure.runtime.Forecast;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
-import java.util.ArrayDeque;
 import java.util.List;
 
 /**
@@ -18,11 +17,6 @@ import java.util.List;
  */
 final class ScriptForecast implements Forecast {
   private static final int MOST_ARGUMENT_BYTES = 8 << 10;
-  private static final int MOST_UPCOMING = 1_024;
-
-  /** The calls that this loop's thread has taken, and that were their objects' next. */
-  private static final ThreadLocal<ArrayDeque<ScriptForecast>> UPCOMING =
-      ThreadLocal.withInitial(ArrayDeque::new);
 
   /** What a run has assumed, and all its requests up to its end. */
   record Run(List<String> inputs, Frame requests) {}
@@ -40,7 +34,7 @@ final class ScriptForecast implements Forecast {
   /** Null unless a batch has run the call to its end. */
   volatile Run run;
 
-  private volatile boolean hasHadTurn;
+  volatile boolean hasHadTurn;
 
   private ScriptForecast(ScriptType type, ScriptType.Method method, WaitingCall call) {
     this.type = type;
@@ -48,7 +42,8 @@ final class ScriptForecast implements Forecast {
     this.likelyInputs = call.instance() instanceof ScriptObject it ? it.lastInputs() : null;
     // It must not hold on to all the calls that its object has had.
     this.call =
-        new WaitingCall(call.object(), call.method(), call.arguments(), null, null, call.mayRun());
+        new WaitingCall(
+            call.loop(), call.object(), call.method(), call.arguments(), null, null, call.mayRun());
   }
 
   /** Returns null if a batch would probably be wasted on the call. */
@@ -60,11 +55,7 @@ final class ScriptForecast implements Forecast {
     if (call.previous() instanceof ScriptForecast previous) {
       previous.next = forecast;
     } else if (forecast.likelyInputs != null) {
-      ArrayDeque<ScriptForecast> upcoming = UPCOMING.get();
-      upcoming.add(forecast);
-      if (upcoming.size() > MOST_UPCOMING) {
-        upcoming.remove();
-      }
+      type.workers.upcomingOn(call.loop()).add(forecast);
     }
     return forecast;
   }
@@ -85,18 +76,12 @@ final class ScriptForecast implements Forecast {
    * none, and no batch is worth sending.
    */
   Frame requestsFor(ScriptFields fields) {
-    ArrayDeque<ScriptForecast> upcoming = UPCOMING.get();
-    while (!upcoming.isEmpty() && upcoming.element().hasHadTurn) {
-      upcoming.remove();
-    }
-    if (run == null && (next != null || !upcoming.isEmpty()) && method.batching().isOn()) {
+    UpcomingCalls upcoming = type.workers.upcomingOn(call.loop());
+    if ((upcoming.hasAny() || next != null) && run == null && method.batching().isOn()) {
       var batch = new Batch();
       batch.add(this, fields.inputs());
-      while (!upcoming.isEmpty() && batch.hasRoom()) {
-        ScriptForecast other = upcoming.remove();
-        if (!other.hasHadTurn && other.type.workers.equals(type.workers)) {
-          batch.add(other, other.likelyInputs);
-        }
+      for (ScriptForecast other; batch.hasRoom() && (other = upcoming.take()) != null; ) {
+        batch.add(other, other.likelyInputs);
       }
       batch.runFor(this);
     }

@@ -1,6 +1,7 @@
 package io.tenure.runtime.script;
 
 import io.tenure.loop.CpuLoad;
+import io.tenure.loop.Loop;
 import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.scheduling.TurnThread;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -53,6 +55,7 @@ final class Workers {
 
   final Keepers keepers = new Keepers(this);
 
+  private final Map<Loop, UpcomingCalls> upcoming = new ConcurrentHashMap<>();
   private final NodeProgram program;
   private final Supplier<CpuLoad> cpuLoad;
 
@@ -73,6 +76,10 @@ final class Workers {
   Workers(NodeProgram program, Supplier<CpuLoad> cpuLoad) {
     this.program = program;
     this.cpuLoad = cpuLoad;
+  }
+
+  UpcomingCalls upcomingOn(Loop loop) {
+    return upcoming.computeIfAbsent(loop, _ -> new UpcomingCalls());
   }
 
   void startFirst() {
