@@ -41,7 +41,7 @@ class ArchitectureTest {
           Map.entry("store.export", "wire loop kv group"),
           Map.entry("store.trial", "wire loop kv group"),
           Map.entry("store.directory", "wire loop kv group store.export store.trial"),
-          Map.entry("store.shard", "wire loop kv group store.export store.trial legacy"),
+          Map.entry("store.shard", "wire loop flow kv group store.export store.trial legacy"),
           Map.entry("coordinator", "wire loop kv group cluster"),
           Map.entry(
               "host",

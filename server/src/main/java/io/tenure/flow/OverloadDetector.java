@@ -12,7 +12,7 @@ import java.time.Duration;
  * single outage or burst proves nothing, however large it is.
  *
  * <p>While the queue is overloaded, its <em>pressure</em> is its delay as a percentage of its
- * target. Edges size their {@link ConcurrencyLimit}s by that. It belongs to one loop.
+ * target. Edges size their {@link Window}s by that. It belongs to one loop.
  */
 public final class OverloadDetector {
   /** The pressure at which the delay is just the target. */

@@ -7,7 +7,6 @@ import io.tenure.edge.Client;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
 import io.tenure.edge.routing.Hint;
-import io.tenure.flow.ConcurrencyLimit;
 import io.tenure.flow.Lag;
 import io.tenure.flow.Limiter;
 import io.tenure.flow.OverloadDetector;
@@ -26,11 +25,12 @@ import java.util.function.Function;
 
 /**
  * Decides which calls a lane takes on. A call passes three queues: this lane, a host's loop and its
- * object. For each of those that is overloaded there is a {@link ConcurrencyLimit}, and a call
+ * object. For each of those that is overloaded there is a limit, and a call
  * needs room in all that apply to it. While nothing is overloaded there are none.
  *
  * <p>A call that finds no room waits in that limit's {@link AdmissionQueue}, until it gets a place
- * or the {@link RefusalPacer} has it refused.
+ * or is overdue. Then it never runs, since its client may have left. It is refused when the {@link
+ * RefusalPacer} says so, or sooner if a place is free that nobody else wants.
  */
 public final class AdmissionController {
   private static final Duration LANE_TARGET = Duration.ofMillis(100);
@@ -149,7 +149,7 @@ public final class AdmissionController {
       return null;
     }
     long admittedNanos = context.loop().passNanos();
-    applicable.forEach(queue -> queue.limit.acquire());
+    applicable.forEach(queue -> queue.countOpen(1));
     countPlaces(line, 1);
     return new Answerable() {
       @Override
@@ -187,6 +187,9 @@ public final class AdmissionController {
     var waiting =
         new WaitingClient(client, object, method, badLuck, nowNanos, patienceNanos, whenDone);
     full.add(waiting);
+    if (full.hasRoom(nowNanos)) {
+      serveSoon(full);
+    }
     (isForObject ? objectRefusals : sharedRefusals).add(waiting);
     return waiting;
   }
@@ -227,7 +230,7 @@ public final class AdmissionController {
   /** A free place belongs to those who wait for it, unless the call has come from among them. */
   private AdmissionQueue firstWithoutRoom(List<AdmissionQueue> applicable, boolean mayOvertake) {
     for (AdmissionQueue queue : applicable) {
-      if (!queue.limit.hasRoom(context.nanoTime()) || !(mayOvertake || queue.isEmpty())) {
+      if (!queue.hasRoom(context.nanoTime()) || !(mayOvertake || queue.isEmpty())) {
         return queue;
       }
     }
@@ -235,7 +238,7 @@ public final class AdmissionController {
   }
 
   private void release(AdmissionQueue queue) {
-    queue.limit.release();
+    queue.countOpen(-1);
     serveSoon(queue);
   }
 
@@ -247,9 +250,23 @@ public final class AdmissionController {
 
   private void serveFreed() {
     while (!freed.isEmpty()) {
-      AdmissionQueue queue = freed.removeFirst();
-      while (!queue.isEmpty() && queue.limit.hasRoom(context.nanoTime())) {
-        giveTurn(queue.next(context.nanoTime()), queue);
+      serve(freed.removeFirst());
+    }
+  }
+
+  /** No more calls are refused for free places than could take those when they come again. */
+  private void serve(AdmissionQueue queue) {
+    int refused = 0;
+    while (!queue.isEmpty() && queue.hasRoom(context.nanoTime())) {
+      long nowNanos = context.nanoTime();
+      WaitingClient next = queue.next(nowNanos);
+      if (!next.isOverdue(nowNanos)) {
+        giveTurn(next, queue);
+      } else if (refused < queue.room()) {
+        refused += Math.max(1, next.calls.size());
+        refuse(next);
+      } else {
+        return;
       }
     }
   }
@@ -306,7 +323,7 @@ public final class AdmissionController {
       for (Object key : List.of(object, loop, Owner.KNOWN, Owner.UNKNOWN)) {
         AdmissionQueue queue = queues.get(key);
         if (queue != null) {
-          queue.limit.served(startedNanos);
+          queue.served(startedNanos);
         }
       }
     }
@@ -315,9 +332,9 @@ public final class AdmissionController {
   private void adjust(Object key, int pressure, int leastSize) {
     AdmissionQueue queue = queues.get(key);
     if (queue != null) {
-      queue.limit.adjust(pressure, context.nanoTime());
+      queue.adjust(pressure, context.nanoTime());
     } else if (pressure > OverloadDetector.ON_TARGET) {
-      queues.put(key, new AdmissionQueue(new ConcurrencyLimit(leastSize, context.nanoTime())));
+      queues.put(key, new AdmissionQueue(leastSize, context.nanoTime()));
     }
   }
 
@@ -335,7 +352,7 @@ public final class AdmissionController {
     lagNanos = Math.max(nowNanos - nextTickNanos, lag.sampleNanos());
     nextTickNanos = nowNanos + interval.toNanos();
     observeLane(callsOpen);
-    queues.values().removeIf(queue -> queue.isEmpty() && !queue.limit.isNeeded(nowNanos));
+    queues.values().removeIf(queue -> !queue.isNeeded(nowNanos));
     queues.values().forEach(this::serveSoon);
   }
 }

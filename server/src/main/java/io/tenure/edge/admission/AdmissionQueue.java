@@ -1,13 +1,17 @@
 package io.tenure.edge.admission;
 
-import io.tenure.flow.ConcurrencyLimit;
+import io.tenure.flow.OverloadDetector;
+import io.tenure.flow.Window;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 
 /**
- * A {@link ConcurrencyLimit}, and the clients that wait for a place under it.
+ * Limits the calls that one lane keeps open to something that is overloaded, and holds the clients
+ * that wait for a place. The limit is a {@link Window} whose round is a second, so a delay that
+ * jumps about from answer to answer does not shake it.
  *
  * <p>Clients that are alike wait in one line, and a free place goes to the line that holds the
  * fewest. So a flood competes with itself, whether it is of one method, of some objects or of some
@@ -15,11 +19,13 @@ import java.util.SequencedSet;
  *
  * <p>Within a line they go in order of arrival. But while the oldest is overdue, the newest goes
  * first ("adaptive LIFO"). Some will then be refused anyway, and this way those that are served
- * have hardly waited, and their answers are still wanted.
+ * have hardly waited, and their answers are still wanted. One that is overdue comes last of all.
  */
 final class AdmissionQueue {
   /** A line of light clients may hold so many times the places of a line of heavy ones. */
   private static final int LIGHT_WEIGHT = 8;
+
+  private static final double ROUND_NANOS = Duration.ofSeconds(1).toNanos();
 
   /**
    * @param isAlone nobody else was waiting for its object when it came
@@ -46,9 +52,14 @@ final class AdmissionQueue {
     private int burden() {
       return (places + 1) * weight - passedOver;
     }
+
+    private boolean isAllOverdue(long nowNanos) {
+      return clients.getFirst().isOverdue(nowNanos) && clients.getLast().isOverdue(nowNanos);
+    }
   }
 
-  final ConcurrencyLimit limit;
+  private final Window limit;
+  private final long createdNanos;
   private final Map<Likeness, Line> lines = new HashMap<>();
 
   /** The lines that are not empty. */
@@ -56,8 +67,56 @@ final class AdmissionQueue {
 
   private final Map<String, Integer> clientsByObject = new HashMap<>();
 
-  AdmissionQueue(ConcurrencyLimit limit) {
-    this.limit = limit;
+  private int open;
+  private long adjustedNanos;
+  private long fullNanos;
+  private long pressedNanos;
+
+  /** With {@code leastSize} calls open, refusing more would be no cure. */
+  AdmissionQueue(int leastSize, long nowNanos) {
+    limit = new Window(leastSize, Integer.MAX_VALUE);
+    createdNanos = nowNanos;
+    adjustedNanos = nowNanos;
+    fullNanos = nowNanos;
+    pressedNanos = nowNanos;
+  }
+
+  double room() {
+    return limit.size() - open;
+  }
+
+  boolean hasRoom(long nowNanos) {
+    fullNanos = room() > 0 ? fullNanos : nowNanos;
+    return room() > 0;
+  }
+
+  void countOpen(int change) {
+    open += change;
+  }
+
+  /**
+   * A call has been served. If it is older than this limit it was never counted, and half of its
+   * place is added now. So the limit starts at half the number of calls that the lane had open.
+   */
+  void served(long callStartedNanos) {
+    if (callStartedNanos - createdNanos < 0) {
+      limit.openTo(limit.size() + 0.5);
+    }
+  }
+
+  void adjust(int pressure, long nowNanos) {
+    double load = (double) pressure / OverloadDetector.ON_TARGET;
+    // A limit that is not being reached has no evidence that a larger one would do.
+    if (load > 1 || nowNanos - fullNanos < ROUND_NANOS) {
+      limit.steer(load, Math.min(1, (nowNanos - adjustedNanos) / ROUND_NANOS));
+    }
+    adjustedNanos = nowNanos;
+    pressedNanos = pressure > 0 ? nowNanos : pressedNanos;
+  }
+
+  /** It is dropped once it has had no pressure and has held nothing back for a round. */
+  boolean isNeeded(long nowNanos) {
+    return !isEmpty() || Math.min(nowNanos - fullNanos, nowNanos - pressedNanos) < ROUND_NANOS;
   }
 
   boolean isEmpty() {
@@ -82,12 +141,17 @@ final class AdmissionQueue {
     }
   }
 
-  /** The client whose turn it is. The queue must not be empty. */
+  /** The client whose turn it is, which is overdue only if all are. The queue must not be empty. */
   WaitingClient next(long nowNanos) {
-    Line next = occupied.getFirst();
+    Line next = null;
     for (Line line : occupied) {
-      line.passedOver++;
-      next = line.burden() < next.burden() ? line : next;
+      if (!line.isAllOverdue(nowNanos)) {
+        line.passedOver++;
+        next = next == null || line.burden() < next.burden() ? line : next;
+      }
+    }
+    if (next == null) {
+      return occupied.getFirst().clients.getFirst();
     }
     next.passedOver = 0;
     SequencedSet<WaitingClient> clients = next.clients;

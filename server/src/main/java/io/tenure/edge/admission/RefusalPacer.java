@@ -15,9 +15,9 @@ import java.util.function.Consumer;
  * longer each of its members waits, up to a limit.
  */
 final class RefusalPacer {
-  // Several times what each costs, so that refusals get only a fraction of the lane.
-  private static final long NANOS_PER_CLIENT = 150_000;
-  private static final long NANOS_PER_CALL = 5_000;
+  // About ten times what each costs, so that refusals get a tenth of the lane.
+  private static final long NANOS_PER_CLIENT = 200_000;
+  private static final long NANOS_PER_CALL = 15_000;
 
   private static final long INTERVAL_NANOS = Duration.ofMillis(4).toNanos();
 

@@ -24,8 +24,7 @@ import tools.jackson.core.json.JsonFactory;
 final class CallFrame {
   private static final int MAX_PRESENCE_BYTES = 1 << 10;
   private static final int MAX_BYTES_BESIDE_BODY = 64 << 10;
-  private static final String USUAL_START = "{\"t\":\"call\",\"id\":";
-  private static final int MAX_ID_DIGITS = 19;
+  private static final byte[] USUAL_START = "{\"t\":\"call\",\"id\":".getBytes(US_ASCII);
 
   /** A call keeps its id until it is answered, and no budget counts that. */
   private static final int MAX_ID_LENGTH = 256;
@@ -75,18 +74,21 @@ final class CallFrame {
 
   /** The id of a call that begins in the usual way, with a whole number for it; otherwise null. */
   static CallId leadingId(ByteBuf text) {
-    int length = Math.min(text.readableBytes(), USUAL_START.length() + MAX_ID_DIGITS + 1);
-    String head = text.toString(text.readerIndex(), length, US_ASCII);
-    int end = USUAL_START.length();
-    while (end < length && head.charAt(end) >= '0' && head.charAt(end) <= '9') {
-      end++;
+    int at = text.readerIndex();
+    int end = Math.min(text.writerIndex(), at + USUAL_START.length + CallId.MOST_DIGITS + 1);
+    for (byte expected : USUAL_START) {
+      if (at == end || text.getByte(at++) != expected) {
+        return null;
+      }
     }
-    boolean isUsual =
-        head.startsWith(USUAL_START)
-            && end > USUAL_START.length()
-            && head.charAt(USUAL_START.length()) != '0'
-            && head.startsWith(",", end);
-    return isUsual ? CallId.of(head.substring(USUAL_START.length(), end)) : null;
+    for (long id = 0; at < end; at++) {
+      byte next = text.getByte(at);
+      if (next < (id == 0 ? '1' : '0') || next > '9') {
+        return id > 0 && next == ',' ? CallId.of(id) : null;
+      }
+      id = 10 * id + next - '0';
+    }
+    return null;
   }
 
   /** Nothing refers to the text afterwards. */

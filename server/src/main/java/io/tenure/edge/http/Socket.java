@@ -5,6 +5,7 @@ import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_EXTENSIO
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_KEY;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_VERSION;
 import static io.netty.handler.codec.http.HttpHeaderNames.UPGRADE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
@@ -74,6 +75,12 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   /** The rest of a read goes down the pipeline, where a client has to take turns with others. */
   private static final int MOST_FRAMES_AT_ONCE = 8;
 
+  /** A frame that only joins the calls that wait for admission costs an eighth as much. */
+  private static final int MOST_WAITING_FRAMES_AT_ONCE = 64;
+
+  /** Frames that lay unread for longer would pass for new, and run after their client has left. */
+  private static final long LONGEST_PAUSE_MILLIS = 250;
+
   private static final String SUBPROTOCOLS =
       AccessControl.SUBPROTOCOL + "," + Packing.BINARY_SUBPROTOCOL;
 
@@ -135,6 +142,7 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   /** Whether they were when the read before it ended, too. */
   private boolean isPaused;
 
+  private boolean isPauseTimed;
   private boolean isPausedByRoom;
 
   /** What the throttle was last told. */
@@ -497,7 +505,7 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
 
   @Override
   public final void readWhole(ByteBuf bytes) {
-    for (int i = 0; i < MOST_FRAMES_AT_ONCE && wantsMessage(); i++) {
+    for (int i = 0; i < framesAtOnce() && wantsMessage(); i++) {
       WebSocketFrame frame = WholeFrames.parse(bytes);
       if (frame == null) {
         return;
@@ -512,6 +520,10 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
         return;
       }
     }
+  }
+
+  private int framesAtOnce() {
+    return seat.isWaiting() ? MOST_WAITING_FRAMES_AT_ONCE : MOST_FRAMES_AT_ONCE;
   }
 
   @Override
@@ -590,7 +602,9 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
 
     @Override
     public void refuse() {
-      answerCall(id, Result.SHED);
+      writer.writeConstant(Frames.error(id, Result.SHED));
+      writer.hurry();
+      countUnanswered(-1);
     }
   }
 
@@ -756,8 +770,8 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   /**
-   * A socket that goes on sending while its calls wait is left unread until they are done, so that
-   * what gathers meanwhile costs one read, and not one for each call.
+   * A socket that goes on sending while its calls wait is left unread for a while, so that what
+   * gathers meanwhile costs one read, and not one for each call.
    */
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
@@ -771,7 +785,17 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     isPaused = wasWaiting;
     wasWaiting = seat.isWaiting();
     readIfAllowed();
+    if (isPaused && !isPauseTimed) {
+      isPauseTimed = true;
+      channel.eventLoop().schedule(this::endPause, LONGEST_PAUSE_MILLIS, MILLISECONDS);
+    }
     seat.countRead();
+  }
+
+  private void endPause() {
+    isPauseTimed = false;
+    isPaused = false;
+    readIfAllowed();
   }
 
   @Override

@@ -179,10 +179,19 @@ public final class SocketWriter {
     writeAnySize(new OwedFrame.Encoded(frame));
   }
 
-  /** Once these frames add up they are passed on, so that they count toward the edge's memory. */
   void writeAnySize(OwedFrame frame) {
+    writeOwn(frame, frame.size());
+  }
+
+  /** For a frame whose value is a constant, so that only its record takes memory. */
+  void writeConstant(OwedFrame.Json frame) {
+    writeOwn(frame, 0);
+  }
+
+  /** Once these frames add up they are passed on, so that they count toward the edge's memory. */
+  private void writeOwn(OwedFrame frame, int heldBytes) {
     write(frame);
-    ownBytes += frame.size() + FRAME_OVERHEAD_BYTES;
+    ownBytes += heldBytes + FRAME_OVERHEAD_BYTES;
     if (ownBytes > GATHERED_BYTES) {
       passOnOwed();
       flushPipeline();

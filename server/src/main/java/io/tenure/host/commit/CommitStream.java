@@ -2,7 +2,7 @@ package io.tenure.host.commit;
 
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Leaders;
-import io.tenure.flow.DelayWindow;
+import io.tenure.flow.Window;
 import io.tenure.flow.ExtraDelay;
 import io.tenure.loop.Pacer;
 import io.tenure.runtime.Limits;
@@ -56,7 +56,9 @@ public final class CommitStream {
    * Every batch renews the tenancy, so batches must not wait long behind each other. Commits beyond
    * what the shard takes in that time wait at the host as calls, where they can still be refused.
    */
-  private final DelayWindow window;
+  private final Window window = new Window(BATCH_BYTES, WINDOW_BYTES);
+
+  private final double targetDelayNanos;
 
   /** Like the tenancy's length, it does not follow later changes of the cluster's setting. */
   private final long renewalNanos;
@@ -85,8 +87,7 @@ public final class CommitStream {
     this.context = context;
     this.leaders = leaders;
     this.shard = shard;
-    Duration targetDelay = Duration.ofNanos(context.layout().timeouts().commitNanos());
-    this.window = new DelayWindow(BATCH_BYTES, WINDOW_BYTES, targetDelay);
+    this.targetDelayNanos = context.layout().timeouts().commitNanos();
     this.pacer = new Pacer(context.loop(), Duration.ZERO, this::sealIfAwaited);
     this.batchClock = new BatchClock(context.nanoTime());
     this.open = Batch.newBuilder().setTenancy(tenancy).setNumber(1);
@@ -143,7 +144,7 @@ public final class CommitStream {
   }
 
   public boolean hasRoom() {
-    if (window.unansweredBytes() < BATCH_BYTES) {
+    if (window.unanswered() < BATCH_BYTES) {
       return true;
     }
     // The window learns only from answers, and a shard that has stalled gives none.
@@ -178,8 +179,8 @@ public final class CommitStream {
     assert sent.batch().getNumber() == lastApplied() : "the batches in flight have no gap";
     lastProgressNanos = context.nanoTime();
     long tookNanos = lastProgressNanos - sent.firstSent().nanos();
-    window.answered(sent.batch().getSerializedSize(), tookNanos);
-    assert inFlight.isEmpty() == (window.unansweredBytes() == 0)
+    window.answered(sent.batch().getSerializedSize(), tookNanos / targetDelayNanos);
+    assert inFlight.isEmpty() == (window.unanswered() == 0)
         : "the window counts just the batches in flight";
     delay.add(tookNanos, lastProgressNanos);
     batchClock.answered(tookNanos, leaderNanos, lastProgressNanos);

@@ -1,6 +1,6 @@
 package io.tenure.host.lease;
 
-import io.tenure.flow.DelayWindow;
+import io.tenure.flow.Window;
 import io.tenure.loop.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -51,9 +51,6 @@ public final class ClaimQueue<T> {
     }
   }
 
-  /** A window counts bytes, and this is what each claim counts as. */
-  private static final long CLAIM_BYTES = 1024;
-
   /** However many claims are put off, they are repeated about 5,000 times a second in all. */
   private static final long PAUSE_PER_CLAIM_NANOS = 200_000;
 
@@ -64,17 +61,14 @@ public final class ClaimQueue<T> {
   private final class Line {
     final ArrayDeque<Waiting<T>> repeats = new ArrayDeque<>();
     final ArrayDeque<Waiting<T>> first = new ArrayDeque<>();
-    final DelayWindow window;
+    final Window window;
+    final double targetNanos;
     int pausing;
 
     Line(Rank rank, Duration targetDelay) {
-      long leastBytes = rank.leastUnderWay * CLAIM_BYTES;
-      window =
-          new DelayWindow(
-              leastBytes,
-              rank.mostUnderWay * CLAIM_BYTES,
-              targetDelay.multipliedBy(rank.percentOfTargetDelay).dividedBy(100));
-      window.openTo(4 * leastBytes);
+      window = new Window(rank.leastUnderWay, rank.mostUnderWay);
+      window.openTo(4 * rank.leastUnderWay);
+      targetNanos = targetDelay.toNanos() * rank.percentOfTargetDelay / 100.0;
     }
 
     int size() {
@@ -137,7 +131,8 @@ public final class ClaimQueue<T> {
   }
 
   public void answered(Rank rank, long sentNanos) {
-    lines.get(rank).window.answered(CLAIM_BYTES, loop.nanoTime() - sentNanos);
+    Line line = lines.get(rank);
+    line.window.answered(1, (loop.nanoTime() - sentNanos) / line.targetNanos);
     sendSoon();
   }
 
@@ -160,7 +155,7 @@ public final class ClaimQueue<T> {
       while (line.size() > 0 && line.window.hasRoom()) {
         Waiting<T> next = (line.repeats.isEmpty() ? line.first : line.repeats).remove();
         if (!isOverdue(next, rank) || isStillWanted.test(next.claim())) {
-          line.window.sent(CLAIM_BYTES);
+          line.window.sent(1);
           leaving.add(next.claim());
         }
       }

@@ -11,7 +11,7 @@ import io.tenure.host.turn.OutboxRows;
 import io.tenure.host.turn.Turn;
 import io.tenure.host.turn.TurnPlan;
 import io.tenure.legacy.ParkedLetters;
-import io.tenure.loop.BackgroundWindow;
+import io.tenure.flow.BackgroundWindow;
 import io.tenure.payload.StreamCalls;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.outgoing.Outgoing;

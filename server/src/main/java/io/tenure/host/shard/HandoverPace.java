@@ -1,5 +1,6 @@
 package io.tenure.host.shard;
 
+import io.tenure.flow.Window;
 import java.time.Duration;
 
 /**
@@ -7,20 +8,21 @@ import java.time.Duration;
  *
  * <p>A host that has just started serves a small part of what it will once its code is compiled,
  * and only real calls compile it. So the pace starts low, rises while the receiver keeps up, and
- * falls while it does not, as in TCP's slow start. An object that has more calls than a second's
+ * falls while it does not. An object that has more calls than a second's
  * allowance stays until the pace has risen that far.
  *
  * <p>It falls only soon after a move. A receiver that is often behind for reasons of its own would
  * otherwise keep it low, and a busy object would never go.
  */
 final class HandoverPace {
-  private static final double LEAST_LOAD_PER_SECOND = 50;
+  private static final long LEAST_LOAD_PER_SECOND = 50;
 
   /** More than any one object is called, so that every object goes in the end. */
-  private static final double MOST_LOAD_PER_SECOND = 1_000_000;
+  private static final long MOST_LOAD_PER_SECOND = 1_000_000;
 
-  private static final double DOUBLING_SECONDS = 2;
-  private static final double HALVING_SECONDS = 1;
+  // What a receiver's word counts as. The pace doubles in two seconds, and halves in one.
+  private static final double KEEPS_UP = Math.sqrt(0.5);
+  private static final double IS_BEHIND = 2;
 
   /** By then a receiver has said whether a move was too much for it. */
   private static final long BLAME_NANOS = Duration.ofSeconds(5).toNanos();
@@ -28,7 +30,7 @@ final class HandoverPace {
   /** A pause of this host says nothing about the receiver. */
   private static final long LONGEST_STEP_NANOS = Duration.ofMillis(500).toNanos();
 
-  private double loadPerSecond = LEAST_LOAD_PER_SECOND;
+  private final Window pace = new Window(LEAST_LOAD_PER_SECOND, MOST_LOAD_PER_SECOND);
   private double allowance = LEAST_LOAD_PER_SECOND;
   private long tickedNanos;
   private long movedNanos;
@@ -41,14 +43,10 @@ final class HandoverPace {
   void tick(boolean receiverKeepsUp, long nowNanos) {
     double seconds = Math.min(nowNanos - tickedNanos, LONGEST_STEP_NANOS) / 1e9;
     tickedNanos = nowNanos;
-    double halvings = nowNanos - movedNanos < BLAME_NANOS ? seconds / HALVING_SECONDS : 0;
-    double doublings = receiverKeepsUp ? seconds / DOUBLING_SECONDS : -halvings;
-    loadPerSecond =
-        Math.clamp(
-            loadPerSecond * StrictMath.pow(2, doublings),
-            LEAST_LOAD_PER_SECOND,
-            MOST_LOAD_PER_SECOND);
-    allowance = receiverKeepsUp ? Math.min(allowance + loadPerSecond * seconds, loadPerSecond) : 0;
+    if (receiverKeepsUp || nowNanos - movedNanos < BLAME_NANOS) {
+      pace.steer(receiverKeepsUp ? KEEPS_UP : IS_BEHIND, seconds);
+    }
+    allowance = receiverKeepsUp ? Math.min(allowance + pace.size() * seconds, pace.size()) : 0;
   }
 
   /** Whether an object with so many calls may go now. If so, it is counted as gone. */

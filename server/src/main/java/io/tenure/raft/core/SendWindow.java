@@ -1,13 +1,13 @@
 package io.tenure.raft.core;
 
-import io.tenure.flow.DelayWindow;
+import io.tenure.flow.Window;
 import io.tenure.raft.ReplicaId;
 import java.time.Duration;
 import java.util.ArrayDeque;
 
 /**
  * The appends that are on their way to one peer. A leader sends no more than fit into a {@link
- * DelayWindow}, since on a slow link every other group's commits would wait behind them.
+ * Window}, since on a slow link every other group's commits would wait behind them.
  *
  * <p>The window is steered by the time that an append spends queued on the link: its round trip,
  * less that of a heartbeat, which travels on a connection of its own, and less the time that the
@@ -20,7 +20,7 @@ final class SendWindow {
   private static final long FIRST_BYTES = 512 << 10;
 
   private static final long MOST_BYTES = 16 << 20;
-  private static final Duration TARGET_QUEUEING = Duration.ofMillis(100);
+  private static final double TARGET_QUEUEING_NANOS = Duration.ofMillis(100).toNanos();
 
   /** What a message costs on a link beyond its entries, roughly. */
   private static final int OVERHEAD_BYTES = 128;
@@ -32,7 +32,7 @@ final class SendWindow {
 
   private final ReplicaId peer;
   private final Peers peers;
-  private final DelayWindow window = new DelayWindow(LEAST_BYTES, MOST_BYTES, TARGET_QUEUEING);
+  private final Window window = new Window(LEAST_BYTES, MOST_BYTES);
   private final ArrayDeque<Append> unanswered = new ArrayDeque<>();
   private long roundTripNanos = Long.MAX_VALUE / 2;
 
@@ -65,7 +65,7 @@ final class SendWindow {
     roundTripNanos = Math.min(roundTripNanos, travelNanos);
     while (!unanswered.isEmpty() && unanswered.getFirst().lastIndex <= index) {
       long bytes = unanswered.removeFirst().dataBytes;
-      window.answered(bytes + OVERHEAD_BYTES, travelNanos - roundTripNanos);
+      window.answered(bytes + OVERHEAD_BYTES, (travelNanos - roundTripNanos) / TARGET_QUEUEING_NANOS);
       peers.releaseRoom(peer, bytes);
     }
   }

@@ -1,6 +1,6 @@
 package io.tenure.raft.snapshot;
 
-import io.tenure.flow.DelayWindow;
+import io.tenure.flow.Window;
 import io.tenure.wire.CheckpointMessage.File;
 import io.tenure.wire.CheckpointMessage.Piece;
 import io.tenure.wire.CheckpointMessage.PieceWanted;
@@ -20,14 +20,14 @@ final class PieceRequests {
   private static final long MOST_WINDOW_BYTES = 16 << 20;
 
   /** Twice a round trip to the other side of the world, so that any real link can be filled. */
-  private static final Duration TARGET_DELAY = Duration.ofMillis(600);
+  private static final double TARGET_DELAY_NANOS = Duration.ofMillis(600).toNanos();
 
   private static final long LEAST_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MOST_PATIENCE_NANOS = Duration.ofSeconds(32).toNanos();
 
   private record Asked(PieceWanted piece, long askedNanos) {}
 
-  private final DelayWindow window = new DelayWindow(PIECE_BYTES, MOST_WINDOW_BYTES, TARGET_DELAY);
+  private final Window window = new Window(PIECE_BYTES, MOST_WINDOW_BYTES);
   private final ArrayDeque<PieceWanted> unasked = new ArrayDeque<>();
   private long patienceNanos = LEAST_PATIENCE_NANOS;
 
@@ -73,7 +73,7 @@ final class PieceRequests {
   boolean arrived(Piece piece, long nowNanos) {
     if (!asked.isEmpty() && answers(piece, asked.element().piece())) {
       long delayNanos = nowNanos - asked.remove().askedNanos();
-      window.answered(piece.getData().size(), delayNanos);
+      window.answered(piece.getData().size(), delayNanos / TARGET_DELAY_NANOS);
       if (repeatedCount > 0) {
         repeatedCount--;
       } else {
@@ -97,7 +97,7 @@ final class PieceRequests {
   void timedOut() {
     patienceNanos = Math.min(2 * patienceNanos, MOST_PATIENCE_NANOS);
     repeatedCount = Math.max(repeatedCount, asked.size());
-    window.lost(window.unansweredBytes());
+    window.lost(window.unanswered());
     while (!asked.isEmpty()) {
       unasked.addFirst(asked.removeLast().piece());
     }

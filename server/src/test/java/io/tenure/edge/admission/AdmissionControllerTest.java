@@ -156,6 +156,36 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void aCallIsOverdueButNotYetRefused_itNeverRuns_andAFreshOneStillTakesThePlace() {
+    overloadTheLane();
+    for (int i = 0; i < 5000; i++) {
+      call("overdue", new Client(), OBJECT);
+    }
+    loop.runFor(450);
+
+    endOpenCalls(1);
+    assertThat(admitted).isEmpty();
+
+    call("fresh", new Client(), OBJECT);
+    loop.runFor(1);
+    assertThat(admitted).containsExactly("fresh");
+  }
+
+  @Test
+  void theFloodEndsWhileAHugeCrowdIsOverdue_itIsRefusedWithoutARation() {
+    overloadTheLane();
+    for (int i = 0; i < 20_000; i++) {
+      call("overdue", new Client(), OBJECT);
+    }
+    loop.runFor(450);
+
+    endOpenCalls(open.size());
+    passes(20, 50, 10, 0);
+
+    assertThat(refused).hasSize(20_000);
+  }
+
+  @Test
   void noPlaceComesFree_aCallIsRefusedAfterItsPatience() {
     overloadTheLane();
     call("ordinary", hog, OBJECT);

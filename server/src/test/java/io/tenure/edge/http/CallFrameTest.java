@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CallFrameTest {
   @Test
   void aCallThatBeginsInTheUsualWay_givesItsIdUnparsed() {
-    assertThat(leadingId("{'t':'call','id':120,'method':'add'}")).isEqualTo(CallId.of("120"));
+    assertThat(leadingId("{'t':'call','id':120,'method':'add'}")).isEqualTo(CallId.of(120));
   }
 
   @ParameterizedTest

@@ -14,8 +14,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,6 +70,21 @@ class WaitingCallsTokenTest {
     assertThat(send(100, ""))
         .contains(underFirst + "','id':4,", underFirst + "','id':5,", underSecond + "','id':7,")
         .doesNotContain("overloaded");
+  }
+
+  @Test
+  void aSocketGoesOnSendingWhileItsCallsWait_noneOfThemRunsOnceTheFirstIsOverdue() {
+    node.heldReplies = new ArrayList<>();
+    for (int id = 2; id <= 6; id++) {
+      send(1, add(id));
+    }
+    assertThat(wire.channel.config().isAutoRead()).isFalse();
+
+    wire.channel.advanceTimeBy(300, TimeUnit.MILLISECONDS);
+    wire.channel.runScheduledPendingTasks();
+    send(300, "");
+
+    assertThat(send(150, "")).contains("'error','id':3,", "'error','id':6,");
   }
 
   /** Returns all that has come back within so long. */

@@ -8,12 +8,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class DelayWindowTest {
+class WindowTest {
   private static final int MESSAGE_BYTES = 64_000;
   private static final Duration TARGET = Duration.ofMillis(400);
   private static final long RUN_NANOS = Duration.ofSeconds(60).toNanos();
 
-  private final DelayWindow window = new DelayWindow(MESSAGE_BYTES, 64 << 20, TARGET);
+  private final Window window = new Window(MESSAGE_BYTES, 64 << 20);
 
   private record Message(long sentNanos, long answeredNanos) {}
 
@@ -33,7 +33,7 @@ class DelayWindowTest {
       Message oldest = unanswered.remove();
       now = oldest.answeredNanos();
       assertThat(now - oldest.sentNanos()).isLessThan(TARGET.toNanos() * 3 / 2);
-      window.answered(MESSAGE_BYTES, now - oldest.sentNanos());
+      window.answered(MESSAGE_BYTES, (double) (now - oldest.sentNanos()) / TARGET.toNanos());
     }
 
     assertThat(answered * serviceNanos).isGreaterThan(RUN_NANOS * 8 / 10);
@@ -44,7 +44,7 @@ class DelayWindowTest {
     int first = fill();
     int second = 0;
     for (int i = 0; i < first; i++) {
-      window.answered(1000, Duration.ofMillis(160).toNanos());
+      window.answered(1000, 160.0 / TARGET.toMillis());
       second += fill();
     }
 
@@ -57,6 +57,15 @@ class DelayWindowTest {
       window.sent(1000);
     }
     return messages;
+  }
+
+  @Test
+  void howeverFarTheLoadIsFromItsTarget_aRoundAtMostQuadruplesOrHalvesIt() {
+    window.steer(0, 2);
+    assertThat(window.size()).isEqualTo(16.0 * MESSAGE_BYTES);
+
+    window.steer(1000, 1);
+    assertThat(window.size()).isEqualTo(8.0 * MESSAGE_BYTES);
   }
 
   @Test

@@ -1,16 +1,14 @@
-package io.tenure.loop;
+package io.tenure.flow;
 
 import java.time.Duration;
 
 /**
  * How many requests of background work, such as wake-ups and messages, may be open at a time.
  *
- * <p>A fixed window leaves cores idle when round trips are long, or else builds queues in which
- * clients' calls wait too. This one grows for as long as that does not slow its answers, as in TCP
- * Vegas. It compares the mean waits of whole <em>rounds</em>, each of one window of answers,
- * because single requests may go to regions at different distances. The fastest round stands for a
- * path without queues. That is learnt anew whenever the window is back at its least, since the work
- * may simply have become slower.
+ * <p>This {@link Window} has no fixed delay to aim at, and grows for as long as that does not slow
+ * its answers. It compares the mean waits of whole rounds, because single requests may go to
+ * regions at different distances. The fastest round stands for a path without queues. That is
+ * learnt anew whenever the window is back at its least, since the work may have become slower.
  *
  * <p>It reads no clock, and belongs to one loop.
  */
@@ -23,33 +21,33 @@ public final class BackgroundWindow {
 
   private static final double TARGET_SHARE = 0.2;
 
-  private int size = LEAST;
+  private final Window window = new Window(LEAST, MOST);
   private long fastestNanos;
   private int answers;
   private long totalNanos;
   private boolean wasFilled;
 
   public int size() {
-    return size;
+    return (int) window.size();
   }
 
   /** Ask only when a request is waiting to go: a window that is never filled does not grow. */
   public boolean hasRoomBeside(int open) {
-    wasFilled |= open >= size;
-    return open < size;
+    wasFilled |= open >= size();
+    return open < size();
   }
 
   /** A request has been answered, or given up, after this time. */
   public void ended(long waitedNanos) {
     totalNanos += waitedNanos;
-    if (++answers < size) {
+    if (++answers < size()) {
       return;
     }
     long meanNanos = totalNanos / answers;
-    fastestNanos = size == LEAST ? meanNanos : Math.min(fastestNanos, meanNanos);
+    fastestNanos = size() == LEAST ? meanNanos : Math.min(fastestNanos, meanNanos);
     double queueing = (meanNanos - fastestNanos) / (TARGET_NANOS + TARGET_SHARE * fastestNanos);
-    double growth = Math.clamp(Math.pow(2, 1 - queueing), 0.7, wasFilled ? 2 : 0.7);
-    size = Math.clamp(Math.round(size * growth), LEAST, MOST);
+    // Queueing rises steeply once the path is full. Undamped, the window would swing.
+    window.steer(wasFilled ? (1 + 3 * queueing) / 4 : Double.POSITIVE_INFINITY, 0.5);
     answers = 0;
     totalNanos = 0;
     wasFilled = false;

@@ -1,4 +1,4 @@
-package io.tenure.loop;
+package io.tenure.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
