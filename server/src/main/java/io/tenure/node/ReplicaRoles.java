@@ -27,6 +27,7 @@ import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.ReplicaTrouble;
 import io.tenure.wire.Report;
+import io.tenure.wire.ScrubReport;
 import io.tenure.wire.Timeouts;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -69,7 +70,8 @@ final class ReplicaRoles {
             folder,
             options.store.checkpointBytes,
             options.store.cacheBytes,
-            options.store.shrinkAfter);
+            options.store.shrinkAfter,
+            options.store.eraseWithin);
     MapConfirmationClient confirmations =
         wiring.startWithAnyMap(
             Address.mapConfirmation(options.id),
@@ -171,7 +173,8 @@ final class ReplicaRoles {
   }
 
   private boolean holds(Group group) {
-    return ReplicaNumbers.of(group).containsKey(options.id);
+    return ReplicaNumbers.of(group).containsKey(options.id)
+        && layout.jurisdictions().allows(group.getJurisdiction(), options.region);
   }
 
   private Machine.Factory machinesFor(Group group, ClusterMap map) {
@@ -213,6 +216,11 @@ final class ReplicaRoles {
 
   Map<Integer, DeadLetterCount> deadLetters() {
     return deadLetters.byShard();
+  }
+
+  ScrubReport scrubs() {
+    Layout now = layout;
+    return replicas.scrubs(now::isOrWasShard, now.map().getPurgeRound());
   }
 
   List<Integer> catchingUp() {
