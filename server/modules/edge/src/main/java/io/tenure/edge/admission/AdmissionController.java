@@ -30,7 +30,7 @@ import java.util.function.Function;
  *
  * <p>A call that finds no room waits in that limit's {@link AdmissionQueue}, until it gets a place
  * or is overdue. Then it never runs, since its client may have left. It is refused when the {@link
- * RefusalPacer} says so, or sooner if a place is free that nobody else wants.
+ * RefusalPacer} says so, or sooner if a tick finds places that nobody else wants.
  */
 public final class AdmissionController {
   private static final Duration LANE_TARGET = Duration.ofMillis(100);
@@ -250,24 +250,24 @@ public final class AdmissionController {
 
   private void serveFreed() {
     while (!freed.isEmpty()) {
-      serve(freed.removeFirst());
+      AdmissionQueue queue = freed.removeFirst();
+      while (!queue.isEmpty() && queue.hasRoom(context.nanoTime())) {
+        long nowNanos = context.nanoTime();
+        WaitingClient next = queue.next(nowNanos);
+        if (next.isOverdue(nowNanos)) {
+          break;
+        }
+        giveTurn(next, queue);
+      }
     }
   }
 
   /** No more calls are refused for free places than could take those when they come again. */
-  private void serve(AdmissionQueue queue) {
-    int refused = 0;
-    while (!queue.isEmpty() && queue.hasRoom(context.nanoTime())) {
-      long nowNanos = context.nanoTime();
-      WaitingClient next = queue.next(nowNanos);
-      if (!next.isOverdue(nowNanos)) {
-        giveTurn(next, queue);
-      } else if (refused < queue.room()) {
-        refused += Math.max(1, next.calls.size());
-        refuse(next);
-      } else {
-        return;
-      }
+  private void refuseForFreePlaces(AdmissionQueue queue, long nowNanos) {
+    for (double places = queue.room(); places > 0 && queue.isAllOverdue(nowNanos); ) {
+      WaitingClient oldest = queue.next(nowNanos);
+      places -= Math.max(1, oldest.calls.size());
+      refuse(oldest);
     }
   }
 
@@ -353,6 +353,9 @@ public final class AdmissionController {
     nextTickNanos = nowNanos + interval.toNanos();
     observeLane(callsOpen);
     queues.values().removeIf(queue -> !queue.isNeeded(nowNanos));
-    queues.values().forEach(this::serveSoon);
+    for (AdmissionQueue queue : List.copyOf(queues.values())) {
+      refuseForFreePlaces(queue, nowNanos);
+      serveSoon(queue);
+    }
   }
 }

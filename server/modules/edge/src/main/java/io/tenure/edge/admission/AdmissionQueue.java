@@ -123,6 +123,11 @@ final class AdmissionQueue {
     return occupied.isEmpty();
   }
 
+  /** False if it is empty. */
+  boolean isAllOverdue(long nowNanos) {
+    return !isEmpty() && occupied.stream().allMatch(line -> line.isAllOverdue(nowNanos));
+  }
+
   void add(WaitingClient client) {
     boolean isAlone = clientsByObject.merge(client.object, 1, Integer::sum) == 1;
     var likeness = new Likeness(client.methodBucket, client.isLight, isAlone, client.badLuck);

@@ -96,7 +96,7 @@ final class HomeProofs {
   boolean lacksAnswer(String object) {
     return !needsNoProof(object)
         && !answers.containsKey(object)
-        && ledger.leases.keepCommitted(object).getSequence() == 0;
+        && ledger.leases.keepStanding(object).getSequence() == 0;
   }
 
   /**
@@ -148,7 +148,7 @@ final class HomeProofs {
     if (groups.hasNoOtherGroups()) {
       return true;
     }
-    Lease lease = ledger.lease(object);
+    Lease lease = ledger.transfers.shown(ledger.leases.keepStanding(object));
     if (ledger.shares.isGone(object)) {
       // The share may be back before the claim is applied, and nothing has proved the name.
       return false;

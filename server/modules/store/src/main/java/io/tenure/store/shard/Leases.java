@@ -20,6 +20,7 @@ final class Leases {
   private final LeaseCache cache;
   private final OpenLeases open = new OpenLeases();
   private final List<OpenLease> ofSteps = new ArrayList<>();
+  private final OpenLease glanced = new OpenLease();
 
   Leases(Table table, LongSupplier cacheBytes) {
     this.table = table;
@@ -33,7 +34,7 @@ final class Leases {
 
   /**
    * The lease for each of a batch's operations, until the next call. Finding them is quicker for
-   * all together. One that is changed must be marked so.
+   * all together. Those of commits and claims are loaded. One that is changed must be marked so.
    */
   List<OpenLease> openAll(List<Step> steps) {
     int first = open.count();
@@ -48,7 +49,7 @@ final class Leases {
       cache.prefetch(open, from, Math.min(from + LeaseCache.MOST_PREFETCHED, open.count()));
     }
     for (int i = 0; i < steps.size(); i++) {
-      if (steps.get(i).isCommit()) {
+      if (steps.get(i).isCommit() || steps.get(i).other().hasClaim()) {
         loaded(ofSteps.get(i));
       }
     }
@@ -64,6 +65,16 @@ final class Leases {
   /** The same, for a lease that an entry will soon need. */
   Lease keepCommitted(String object) {
     return Records.parse(Lease.parser(), keepStored(object));
+  }
+
+  /** The same, but only its {@link OpenLease#standing}. */
+  Lease keepStanding(String object) {
+    glanced.key.set(object);
+    if (!cache.tryToLoad(glanced)) {
+      byte[] stored = keep(glanced.key, table.get(rowOf(glanced.key)));
+      glanced.load(stored, 0, stored.length);
+    }
+    return glanced.standing();
   }
 
   /** The same in its stored form, which is empty if there is no lease. */

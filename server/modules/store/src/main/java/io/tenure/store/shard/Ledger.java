@@ -109,7 +109,7 @@ final class Ledger {
       String object = step.object();
       Operation operation = step.other();
       switch (operation.getKindCase()) {
-        case CLAIM -> claim(object, batch.getTenancy(), operation.getClaim());
+        case CLAIM -> claim(object, opened.get(i), batch.getTenancy(), operation.getClaim());
         case RELEASE -> release(object, batch.getTenancy(), operation.getRelease().getEpoch());
         case GIVE_UP_SHARES -> heirs.giveUp(batch.getTenancy(), operation.getGiveUpShares());
         case TAKE_SHARES -> heirs.take(batch.getTenancy(), operation.getTakeShares());
@@ -141,7 +141,7 @@ final class Ledger {
           return false;
         }
       } else if (inheritedEpoch != 0) {
-        Lease lease = leases.of(step.object());
+        Lease lease = open.standing();
         if (!isFirst
             || !inherits(tenancy, step.object(), lease)
             || inheritedEpoch != nextEpoch(lease, tenancy)) {
@@ -165,8 +165,8 @@ final class Ledger {
     return lease.getTenancy() == tenancy && lease.getEpoch() == epoch;
   }
 
-  private void claim(String object, long claimant, Claim claim) {
-    Lease lease = leases.of(object);
+  private void claim(String object, OpenLease open, long claimant, Claim claim) {
+    Lease lease = open.standing();
     TenancyRecord heir = heirs.heirTo(object, lease);
     boolean isOrphan = heirs.isOrphan(lease);
     boolean isAnothers = lease.getTenancy() != 0 && lease.getTenancy() != claimant && !isOrphan;
@@ -177,13 +177,15 @@ final class Ledger {
     if (isOrphan && claim.getWantsShare()) {
       heirs.takeOrphans(claimant, object);
     }
-    Lease granted = claimed(lease, tenancies.find(claimant)).build();
+    long epoch = nextEpoch(lease, tenancies.find(claimant));
     assert lease.getTenancy() == claimant || tenancies.find(lease.getTenancy()) == null
         : "no lease is taken from a living tenancy";
-    assert granted.getEpoch() > lease.getEpoch() : "each grant raises the epoch";
-    assert claim.getInheritedEpoch() == 0 || claim.getInheritedEpoch() == granted.getEpoch()
+    assert epoch > lease.getEpoch() : "each grant raises the epoch";
+    assert claim.getInheritedEpoch() == 0 || claim.getInheritedEpoch() == epoch
         : "an heir gets the epoch in which it has been running";
-    leases.put(object, granted);
+    open.tenancy = claimant;
+    open.epoch = epoch;
+    open.isChanged = true;
   }
 
   /**
@@ -191,10 +193,6 @@ final class Ledger {
    */
   private boolean isBlocked(String object, Lease lease) {
     return MoveRules.isBlocked(lease) || shares.isGone(object) || transfers.blocks(object, lease);
-  }
-
-  private static Lease.Builder claimed(Lease lease, TenancyRecord claimant) {
-    return lease.toBuilder().setTenancy(claimant.getId()).setEpoch(nextEpoch(lease, claimant));
   }
 
   private static long nextEpoch(Lease lease, TenancyRecord claimant) {
@@ -288,14 +286,16 @@ final class Ledger {
     return isFree ? Optional.of(heir.getHost()) : Optional.empty();
   }
 
-  /** The lease as the tenancy's claim will leave it. Empty unless that claim is certain to win. */
-  Optional<ClaimResult.Builder> inheritance(String object, Lease lease, TenancyRecord tenancy) {
-    return heirs.mayLookAt(object, tenancy.getId()) && inherits(tenancy, object, lease)
-        ? Optional.of(
-            ClaimResult.newBuilder()
-                .setObject(object)
-                .setLease(claimed(lease, tenancy).clearSmallState()))
-        : Optional.empty();
+  /** Whether the tenancy's claim is certain to win, so that it may start the object beforehand. */
+  boolean isInheritedBy(TenancyRecord tenancy, String object, Lease lease) {
+    return heirs.mayLookAt(object, tenancy.getId()) && inherits(tenancy, object, lease);
+  }
+
+  /** The lease as the tenancy's claim will leave it, if that wins. Any thread may call this. */
+  static ClaimResult.Builder grantTo(TenancyRecord tenancy, String object, Lease lease) {
+    Lease.Builder claimed =
+        lease.toBuilder().setTenancy(tenancy.getId()).setEpoch(nextEpoch(lease, tenancy));
+    return ClaimResult.newBuilder().setObject(object).setLease(claimed.clearSmallState());
   }
 
   /** Says on another thread whether the name has ever had a lease here. It may also never say. */

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -27,8 +28,8 @@ import java.util.stream.IntStream;
  * objects: their leases, their state if that is small, and the results under the keys of the calls
  * that wait for them. It takes no log entry, so even a deposed leader may answer it.
  *
- * <p>What memory lacks is read on another thread. The answer is then made on the loop, from one
- * commit.
+ * <p>All of a shard's commits wait behind its loop, so the leases are read, decoded and made into
+ * grants on another thread. The loop then only decides which of those hold, as of one commit.
  */
 record Looks(
     Machine.Parts parts,
@@ -40,6 +41,9 @@ record Looks(
   /** A host sets no memory aside for a look, so it brings little for each object. */
   private static final int MOST_BYTES_PER_PART = 2 << 10;
 
+  /** So few objects cost the loop less than handing them to another thread would. */
+  private static final int MOST_ON_LOOP = 8;
+
   private static final Load EAGER_STATE =
       Load.newBuilder()
           .setTo(StateKeys.LAZY)
@@ -47,16 +51,19 @@ record Looks(
           .setMostBytes(MOST_BYTES_PER_PART)
           .build();
 
-  /** The state was read after the lease, so it goes with it unless the lease has changed since. */
+  /** The grant's state was read after the lease, so it holds unless the lease has changed since. */
   @SuppressWarnings("ArrayRecordComponent") // Never changed, and never compared.
-  private record Fetched(byte[] stored, Lease lease, Page state) {}
+  private record Fetched(byte[] stored, Lease lease, ClaimResult grant) {}
 
   static boolean isSound(Look look) {
     int size = look.getObjectsCount();
     for (Look.Wanted wanted : look.getObjectsList()) {
       size += wanted.getKeysCount();
-      if (!Lengths.fits(wanted.getObject())
-          || !wanted.getKeysList().stream().allMatch(Lengths::fits)) {
+      boolean fits = Lengths.fits(wanted.getObject());
+      for (int i = 0; i < wanted.getKeysCount(); i++) {
+        fits &= Lengths.fits(wanted.getKeys(i));
+      }
+      if (!fits) {
         return false;
       }
     }
@@ -81,10 +88,15 @@ record Looks(
 
   private void read(Address asker, Question question, Consumer<List<ClaimResult>> then) {
     Look look = question.getLook();
+    TenancyRecord heir = ledger.tenancies.find(look.getTenancy());
+    if (heir == null) {
+      then.accept(List.of());
+      return;
+    }
     long index = parts.table().appliedIndex();
     List<Runnable> keyReads = new ArrayList<>(0);
-    List<Fetched> fetched = new ArrayList<>(look.getObjectsCount());
-    boolean needsDisk = false;
+    List<byte[]> known = new ArrayList<>(look.getObjectsCount());
+    boolean isQuick = look.getObjectsCount() <= MOST_ON_LOOP;
     for (Look.Wanted wanted : look.getObjectsList()) {
       for (String key : wanted.getKeysList()) {
         if (Keys.timeOf(key) == Keys.NO_TIME) {
@@ -97,39 +109,45 @@ record Looks(
           look.getIsForNewNames()
               ? ledger.leases.keepStoredIfInMemory(wanted.getObject())
               : ledger.leases.storedIfCached(wanted.getObject());
-      fetched.add(stored == null ? null : withStateInLease(stored));
-      needsDisk |= stored == null || fetched.getLast().lease().getHasEagerRows();
+      known.add(stored);
+      isQuick =
+          isQuick && stored != null && !Records.parse(Lease.parser(), stored).getHasEagerRows();
     }
-    if (!needsDisk && keyReads.isEmpty()) {
-      then.accept(inherited(look, fetched, index));
+    Supplier<List<Fetched>> fetchAll =
+        () -> {
+          keyReads.forEach(Runnable::run);
+          return IntStream.range(0, known.size())
+              .mapToObj(i -> fetch(look.getObjects(i), known.get(i), heir))
+              .toList();
+        };
+    if (isQuick && keyReads.isEmpty()) {
+      then.accept(inherited(look, fetchAll.get(), index));
       return;
     }
     scans.read(
         asker,
         // This is enough to know a repeat by, and cheaper to hash.
         question.toBuilder().setLook(Look.newBuilder().setTenancy(look.getTenancy())).build(),
-        () -> {
-          keyReads.forEach(Runnable::run);
-          return IntStream.range(0, fetched.size())
-              .mapToObj(i -> complete(look.getObjects(i).getObject(), fetched.get(i)))
-              .toList();
-        },
-        whole -> parts.loop().execute(() -> then.accept(inherited(look, whole, index))));
+        fetchAll,
+        all -> parts.loop().execute(() -> then.accept(inherited(look, all, index))));
   }
 
-  private static Fetched withStateInLease(byte[] stored) {
+  /** Any thread may call this. The lease is read from the disk if {@code known} is null. */
+  private Fetched fetch(Look.Wanted wanted, byte[] known, TenancyRecord heir) {
+    String object = wanted.getObject();
+    byte[] stored = known != null ? known : ledger.leases.readStoredPastTheCache(object);
     Lease lease = Records.parse(Lease.parser(), stored);
-    return new Fetched(stored, lease, StateRows.inLease(lease));
-  }
-
-  /** Reads from the disk what memory lacked. That is everything if {@code known} is null. */
-  private Fetched complete(String object, Fetched known) {
-    Fetched start =
-        known != null ? known : withStateInLease(ledger.leases.readStoredPastTheCache(object));
-    Lease lease = start.lease();
-    return lease.getHasEagerRows()
-        ? new Fetched(start.stored(), lease, ledger.contents.load(object, lease, EAGER_STATE))
-        : start;
+    Page state =
+        lease.getHasEagerRows()
+            ? ledger.contents.load(object, lease, EAGER_STATE)
+            : StateRows.inLease(lease);
+    ClaimResult.Builder grant = Ledger.grantTo(heir, object, lease).setState(state);
+    if (!mustAskForEachKey(lease) && wanted.getKeysList().stream().allMatch(it -> isNew(it, lease))) {
+      wanted.getKeysList().forEach(_ -> grant.addKeys(FoundKey.getDefaultInstance()));
+    }
+    ClaimResult built = grant.build();
+    var _ = built.getSerializedSize(); // It is remembered, which spares the loop the sum.
+    return new Fetched(stored, lease, built);
   }
 
   /** All that was fetched is as of the index, or newer. */
@@ -141,20 +159,19 @@ record Looks(
       String object = wanted.getObject();
       byte[] stored = fetched.get(i).stored();
       Lease lease = fetched.get(i).lease();
-      Page state = fetched.get(i).state();
+      ClaimResult grant = fetched.get(i).grant();
       if (ledger.shares.isGone(object)) {
         inherited.add(ledger.describe(object).build());
       } else if (Arrays.equals(stored, ledger.leases.keepStored(object, stored, index))
           && !reservations.holdsBack(object, heir)
-          && unused.admitsLook(object, lease)) {
-        ledger
-            .inheritance(object, lease, heir)
-            .map(
-                it ->
-                    it.setState(state)
-                        .addAllKeys(findKeys(object, wanted.getKeysList(), lease))
-                        .build())
-            .ifPresent(inherited::add);
+          && unused.admitsLook(object, lease)
+          && ledger.isInheritedBy(heir, object, lease)) {
+        inherited.add(
+            grant.getKeysCount() == wanted.getKeysCount()
+                ? grant
+                : grant.toBuilder()
+                    .addAllKeys(findKeys(object, wanted.getKeysList(), lease))
+                    .build());
       }
     }
     return inherited;
@@ -162,19 +179,25 @@ record Looks(
 
   /** Empty if the host has to ask for each key by itself, here and in the earlier homes. */
   List<FoundKey> findKeys(String object, List<String> keys, Lease lease) {
-    if (lease.getEarlierHomesCount() > 0 || lease.getLargestResultBytes() > 0) {
+    if (mustAskForEachKey(lease)) {
       return List.of();
     }
     List<FoundKey> found = new ArrayList<>(keys.size());
     for (String key : keys) {
-      long millis = Keys.timeOf(key);
-      boolean isNew =
-          millis == Keys.NO_TIME ? !lease.getHasOpaqueKeys() : millis > lease.getNewestKeyMillis();
-      found.add(isNew ? FoundKey.getDefaultInstance() : ledger.keys.find(object, key));
+      found.add(isNew(key, lease) ? FoundKey.getDefaultInstance() : ledger.keys.find(object, key));
       if (found.getLast().getSerializedSize() > MOST_BYTES_PER_PART) {
         return List.of();
       }
     }
     return found;
+  }
+
+  private static boolean mustAskForEachKey(Lease lease) {
+    return lease.getEarlierHomesCount() > 0 || lease.getLargestResultBytes() > 0;
+  }
+
+  private static boolean isNew(String key, Lease lease) {
+    long millis = Keys.timeOf(key);
+    return millis == Keys.NO_TIME ? !lease.getHasOpaqueKeys() : millis > lease.getNewestKeyMillis();
   }
 }

@@ -211,6 +211,18 @@ final class OpenLease {
     row.add(others, 0, othersBytes);
   }
 
+  /**
+   * All that decides who may have the lease: its tenancy, epoch and sequence, and the fields that
+   * are kept encoded, which few leases have. It costs a fraction of the whole message.
+   */
+  Lease standing() {
+    Lease rare =
+        othersBytes == 0
+            ? Lease.getDefaultInstance()
+            : Records.parse(Lease.parser(), Arrays.copyOf(others, othersBytes));
+    return rare.toBuilder().setTenancy(tenancy).setEpoch(epoch).setSequence(sequence).build();
+  }
+
   Lease toMessage() {
     Row encoded = new Row().beginValue();
     addTo(encoded);

@@ -122,9 +122,6 @@ final class UnusedNames {
     for (Step step : steps) {
       Operation operation = step.other();
       String object = operation.getObject();
-      if (operation.hasClaim()) {
-        var _ = ledger.leases.keepStored(object); // It is needed several times from here on.
-      }
       boolean isPutOff =
           operation.getClaim().getInheritedEpoch() != 0
               // No honest heir's claim is, since its look has passed the same check.

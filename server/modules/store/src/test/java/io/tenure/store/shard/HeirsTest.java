@@ -147,8 +147,8 @@ class HeirsTest {
 
   private List<ClaimResult> inherited(long tenancy, String... objects) {
     return Stream.of(objects)
-        .flatMap(
-            it -> ledger.inheritance(it, ledger.lease(it), ledger.tenancies.find(tenancy)).stream())
+        .filter(it -> ledger.isInheritedBy(ledger.tenancies.find(tenancy), it, ledger.lease(it)))
+        .map(it -> Ledger.grantTo(ledger.tenancies.find(tenancy), it, ledger.lease(it)))
         .map(ClaimResult.Builder::build)
         .toList();
   }
