@@ -25,8 +25,8 @@ import java.util.function.Function;
 
 /**
  * Decides which calls a lane takes on. A call passes three queues: this lane, a host's loop and its
- * object. For each of those that is overloaded there is a limit, and a call
- * needs room in all that apply to it. While nothing is overloaded there are none.
+ * object. For each of those that is overloaded there is a limit, and a call needs room in all that
+ * apply to it. While nothing is overloaded there are none.
  *
  * <p>A call that finds no room waits in that limit's {@link AdmissionQueue}, until it gets a place
  * or is overdue. Then it never runs, since its client may have left. It is refused when the {@link

@@ -2,8 +2,8 @@ package io.tenure.host.commit;
 
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Leaders;
-import io.tenure.flow.Window;
 import io.tenure.flow.ExtraDelay;
+import io.tenure.flow.Window;
 import io.tenure.loop.Pacer;
 import io.tenure.runtime.Limits;
 import io.tenure.wire.Address;

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
+import io.tenure.flow.BackgroundWindow;
 import io.tenure.host.turn.Cancellations;
 import io.tenure.host.turn.Messaging;
 import io.tenure.host.turn.OutboxAllowance;
@@ -11,7 +12,6 @@ import io.tenure.host.turn.OutboxRows;
 import io.tenure.host.turn.Turn;
 import io.tenure.host.turn.TurnPlan;
 import io.tenure.legacy.ParkedLetters;
-import io.tenure.flow.BackgroundWindow;
 import io.tenure.payload.StreamCalls;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.outgoing.Outgoing;

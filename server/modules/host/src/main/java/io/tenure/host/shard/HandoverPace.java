@@ -8,8 +8,8 @@ import java.time.Duration;
  *
  * <p>A host that has just started serves a small part of what it will once its code is compiled,
  * and only real calls compile it. So the pace starts low, rises while the receiver keeps up, and
- * falls while it does not. An object that has more calls than a second's
- * allowance stays until the pace has risen that far.
+ * falls while it does not. An object that has more calls than a second's allowance stays until the
+ * pace has risen that far.
  *
  * <p>It falls only soon after a move. A receiver that is often behind for reasons of its own would
  * otherwise keep it low, and a busy object would never go.

@@ -65,7 +65,8 @@ final class SendWindow {
     roundTripNanos = Math.min(roundTripNanos, travelNanos);
     while (!unanswered.isEmpty() && unanswered.getFirst().lastIndex <= index) {
       long bytes = unanswered.removeFirst().dataBytes;
-      window.answered(bytes + OVERHEAD_BYTES, (travelNanos - roundTripNanos) / TARGET_QUEUEING_NANOS);
+      window.answered(
+          bytes + OVERHEAD_BYTES, (travelNanos - roundTripNanos) / TARGET_QUEUEING_NANOS);
       peers.releaseRoom(peer, bytes);
     }
   }

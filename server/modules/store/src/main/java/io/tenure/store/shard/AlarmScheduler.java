@@ -3,8 +3,8 @@ package io.tenure.store.shard;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toSet;
 
-import io.tenure.group.Machine;
 import io.tenure.flow.BackgroundWindow;
+import io.tenure.group.Machine;
 import io.tenure.loop.Loop;
 import io.tenure.store.shard.WakeUpTargets.Target;
 import io.tenure.wire.Address;

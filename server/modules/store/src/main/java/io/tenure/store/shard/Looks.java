@@ -142,7 +142,8 @@ record Looks(
             ? ledger.contents.load(object, lease, EAGER_STATE)
             : StateRows.inLease(lease);
     ClaimResult.Builder grant = Ledger.grantTo(heir, object, lease).setState(state);
-    if (!mustAskForEachKey(lease) && wanted.getKeysList().stream().allMatch(it -> isNew(it, lease))) {
+    if (!mustAskForEachKey(lease)
+        && wanted.getKeysList().stream().allMatch(it -> isNew(it, lease))) {
       wanted.getKeysList().forEach(_ -> grant.addKeys(FoundKey.getDefaultInstance()));
     }
     ClaimResult built = grant.build();
