@@ -24,8 +24,8 @@ public final class Window {
   /** A delay near zero says little. */
   private static final double MOST_FACTOR = 4;
 
-  private final long least;
-  private final long most;
+  private final double least;
+  private final double most;
 
   /** For each unanswered message, how much was unanswered once it had been sent. */
   private final ArrayDeque<Long> unansweredAtSending = new ArrayDeque<>(0);
@@ -35,9 +35,9 @@ public final class Window {
 
   /** The window starts at its least size. */
   public Window(long least, long most) {
-    this.least = least;
-    this.most = most;
-    this.size = least;
+    this.least = (double) least;
+    this.most = (double) most;
+    this.size = this.least;
   }
 
   public double size() {
