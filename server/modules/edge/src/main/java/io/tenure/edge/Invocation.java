@@ -115,6 +115,10 @@ public record Invocation(
     return new Invocation(object, Methods.DELETE, ByteString.EMPTY, false, key, "", false);
   }
 
+  public static Invocation erase(String object) {
+    return new Invocation(object, Methods.ERASE, ByteString.EMPTY, false, "", "", false);
+  }
+
   /** An operator's end to the object's quarantine. The key may be empty. */
   public static Invocation endQuarantine(String object, String key) {
     return new Invocation(object, Methods.END_QUARANTINE, ByteString.EMPTY, false, key, "", false);
@@ -123,13 +127,6 @@ public record Invocation(
   /** The same call, made by this caller. */
   public Invocation by(CallerInfo who) {
     return new Invocation(body, fromQuery, home, quorum, who, span, strings, bytesArgument);
-  }
-
-  /** The same call, whose argument of this name came as plain bytes. The name may be null. */
-  public Invocation withBytesIn(String name) {
-    return name == null
-        ? this
-        : new Invocation(body, fromQuery, home, quorum, caller, span, strings, name);
   }
 
   /** "type/name". */

@@ -10,7 +10,6 @@ import io.tenure.wire.DeadLetter;
 import io.tenure.wire.OutboxItem;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
-import io.tenure.wire.StoredAnswer;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.slf4j.Logger;
@@ -80,20 +79,18 @@ final class DeadLetterIntake {
     }
   }
 
+  /** The reason may quote a user's data, which no erasure could take out of a log. */
   private void logFailure(DeadLetter letter, String outcome) {
     OutboxItem item = letter.getItem();
-    StoredAnswer failure = letter.getFailure();
     String what =
         item.getReceiver().isEmpty()
             ? "its effect " + item.getEffectClass()
             : "its message " + item.getMethod() + " to " + item.getReceiver();
-    String detail =
-        (failure.hasRejection() ? failure.getRejection() : failure.getFailure()).getDetail();
     log.warn(
         "{}",
         OutboxDispatcher.printable(
-            "%s has no hook to hear that %s failed: %s. %s; see ./tenure dead-letters"
-                .formatted(outbox.object(), what, detail, outcome)));
+            "%s has no hook to hear that %s failed. %s; see ./tenure dead-letters"
+                .formatted(outbox.object(), what, outcome)));
   }
 
   /** A turn that moves the oldest parked letters out of the outbox, as far as there is room. */

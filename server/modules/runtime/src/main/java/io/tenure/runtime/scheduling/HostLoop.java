@@ -67,6 +67,7 @@ public final class HostLoop extends CarriedLoop implements Turns {
     var sideThreads = new SideThreads(name + "-side", watchdog, this::endedAside);
     lanes = new SideLanes(this, limits, sideThreads::run, rows::add);
     watchdog.start();
+    joinTeam();
     start(/* sockets= */ null);
   }
 
@@ -85,6 +86,11 @@ public final class HostLoop extends CarriedLoop implements Turns {
   @Override
   public boolean isCold() {
     return finishedTurns < TURNS_UNTIL_WARM;
+  }
+
+  @Override
+  public long finishedTurns() {
+    return finishedTurns;
   }
 
   @Override
