@@ -35,6 +35,8 @@ final class DevCluster implements AutoCloseable {
     var builder = new ProcessBuilder(command);
     // A release that has no warm-up ignores the variable, and would refuse a flag.
     builder.environment().putIfAbsent("TENURE_WARM_UP", "true");
+    // As with a node's defaults. Give dev --archive to measure its cost.
+    builder.environment().putIfAbsent("TENURE_ARCHIVE", "none");
     process = builder.redirectErrorStream(true).redirectOutput(log().toFile()).start();
     Runtime.getRuntime().addShutdownHook(new Thread(process::destroy));
   }

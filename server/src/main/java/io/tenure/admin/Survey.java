@@ -83,6 +83,7 @@ final class Survey {
           .map(Survey::describeSecondCopy)
           .forEach(problems::addWarning);
     }
+    ArchiveWarnings.of(map, sightings.values()).forEach(problems::addWarning);
     holds().forEach(hold -> problems.addWarning("The %s.".formatted(Suspects.explain(hold))));
     return new Status(
         map.getVersion(),

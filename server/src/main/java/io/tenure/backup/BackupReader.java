@@ -13,11 +13,11 @@ import java.util.List;
 import java.util.Set;
 
 /** A backup in its storage. Nothing comes out of it that has not passed its checksum. */
-final class BackupReader {
+public final class BackupReader {
   private static final int FILES_AT_ONCE = 8;
 
   @FunctionalInterface
-  interface Visitor {
+  public interface Visitor {
     void visit(Source source, ExportPage page)
         throws BackupException, IOException, InterruptedException;
   }
@@ -28,12 +28,30 @@ final class BackupReader {
   private final BackupStorage storage;
   private final Set<Integer> shards;
 
-  BackupReader(BackupStorage storage) throws BackupException, IOException {
+  public BackupReader(BackupStorage storage) throws BackupException, IOException {
+    this(storage, manifestIn(storage));
+  }
+
+  /** For a manifest that lies elsewhere. */
+  public BackupReader(BackupStorage storage, Manifest manifest) {
     this.storage = storage;
-    String absent = "there is no backup here, or it is incomplete: it has no " + Manifest.FILE;
-    this.manifest =
-        Manifest.decode(storage.read(Manifest.FILE).orElseThrow(() -> new BackupException(absent)));
+    this.manifest = manifest;
     this.shards = manifest.shards().stream().map(Source::group).collect(toSet());
+  }
+
+  private static Manifest manifestIn(BackupStorage storage) throws BackupException, IOException {
+    String absent = "there is no backup here, or it is incomplete: it has no " + Manifest.FILE;
+    return Manifest.decode(
+        storage.read(Manifest.FILE).orElseThrow(() -> new BackupException(absent)));
+  }
+
+  /** Whether the place has a backup that is complete. */
+  public static boolean isIn(BackupStorage storage) throws IOException {
+    return storage.read(Manifest.FILE).isPresent();
+  }
+
+  public Manifest manifest() {
+    return manifest;
   }
 
   /**
@@ -55,7 +73,7 @@ final class BackupReader {
   }
 
   /** Visits several files at a time, in no particular order. */
-  void forEachPage(List<Source> sources, Visitor visitor)
+  public void forEachPage(List<Source> sources, Visitor visitor)
       throws BackupException, IOException, InterruptedException {
     List<File> files =
         sources.stream()
@@ -70,12 +88,16 @@ final class BackupReader {
             file -> {
               ExportPage page = read(file);
               visitor.visit(file.source(), page);
-              return BackupWriter.objectsIn(page);
+              return ChunkWriter.objectsIn(page);
             });
     if (objects.stream().mapToLong(Long::longValue).sum()
         != sources.stream().mapToLong(Source::objects).sum()) {
       throw BackupException.damaged(Manifest.FILE, "counts other objects than its files hold");
     }
+  }
+
+  public ExportPage read(Source source, Chunk chunk) throws BackupException, IOException {
+    return read(new File(source, chunk));
   }
 
   private ExportPage read(File file) throws BackupException, IOException {

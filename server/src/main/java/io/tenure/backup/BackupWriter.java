@@ -6,21 +6,15 @@ import static java.time.temporal.ChronoUnit.SECONDS;
 import com.google.protobuf.ByteString;
 import io.tenure.backup.storage.BackupStorage;
 import io.tenure.cluster.Layout;
+import io.tenure.wire.ClusterMap;
 import io.tenure.wire.ExportPage;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
-import io.tenure.wire.ObjectPiece;
 import io.tenure.wire.Question;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
-import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -35,10 +29,6 @@ final class BackupWriter {
   /** For all groups. A node closes connections that hold too much, which may be only 32 MiB. */
   private static final int MOST_DOWNLOADING_BYTES = 24 << 20;
 
-  /** A link that is fast enough carries all groups' files at once. */
-  private static final long MOST_UPLOADING_BYTES =
-      2L * GROUPS_AT_ONCE * FILES_AT_ONCE * Chunks.CHUNK_BYTES;
-
   private static final DateTimeFormatter ID_TIME =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'").withZone(UTC);
 
@@ -47,12 +37,11 @@ final class BackupWriter {
   private final Throttle throttle;
   private final Consumer<String> progress;
   private final TransferRoom downloads = new TransferRoom(MOST_DOWNLOADING_BYTES, System::nanoTime);
-  private final TransferRoom uploads =
-      new TransferRoom(MOST_UPLOADING_BYTES, TransferRoom.AIMED_WITH_STORAGE, System::nanoTime);
+
   private final Instant takenAt = Instant.now().truncatedTo(SECONDS);
   private final String id =
       "%s-%08x".formatted(ID_TIME.format(takenAt), ThreadLocalRandom.current().nextInt());
-  private final Queue<String> written = new ConcurrentLinkedQueue<>();
+  private final ChunkWriter files;
 
   BackupWriter(
       ClusterClient cluster, BackupStorage storage, Throttle throttle, Consumer<String> progress) {
@@ -60,6 +49,7 @@ final class BackupWriter {
     this.storage = storage;
     this.throttle = throttle;
     this.progress = progress;
+    this.files = new ChunkWriter(storage, id);
   }
 
   Manifest write() throws BackupException, IOException, InterruptedException {
@@ -71,14 +61,14 @@ final class BackupWriter {
     List<Group> partitions = layout.groups(Group.Kind.PARTITION);
     List<Group> groups = Stream.concat(partitions.stream(), shards.stream()).toList();
     List<Manifest.Source> sources;
-    int format;
-    String idSecret;
+    ClusterMap.Builder described = layout.map().toBuilder();
+    ByteString idSecret;
     try (var snapshot = new ClusterSnapshot(cluster)) {
       snapshot.takeOfShards(shards);
       snapshot.takeOf(partitions);
       Layout afterSnapshots = cluster.currentLayout();
-      format = Formats.of(afterSnapshots.map().getFormat());
-      idSecret = HexFormat.of().formatHex(idSecretOf(afterSnapshots).toByteArray());
+      described.setFormat(afterSnapshots.map().getFormat());
+      idSecret = idSecretOf(afterSnapshots);
       // The snapshots may already show messages as delivered to a shard that has none.
       if (!idsOf(openShardsIn(afterSnapshots)).equals(idsOf(shards))) {
         throw BackupException.overtaken("a shard has only just opened or retired");
@@ -89,25 +79,14 @@ final class BackupWriter {
       progress.accept("Took snapshots of %d groups.".formatted(groups.size()));
       sources = Parallel.map(groups, GROUPS_AT_ONCE, it -> copy(it, snapshot, afterSnapshots));
     } catch (BackupException | IOException e) {
-      deleteWritten(e);
+      files.deleteWritten(e);
       throw e;
     }
-    var manifest =
-        new Manifest(
-            format,
-            id,
-            takenAt.toString(),
-            layout.map().getCluster(),
-            layout.map().getGeneration(),
-            idSecret,
-            layout.map().getRestore().getHasLostIdSecret(),
-            layout.map().getRestore().getAncestorsList(),
-            Manifest.retiredTermsIn(layout.map()),
-            sources);
+    Manifest manifest = Manifest.of(described.build(), idSecret, id, takenAt, sources);
     if (!storage.create(Manifest.FILE, manifest.encode())) {
       var refusal =
           new BackupException("another backup has taken this place meanwhile; name a new place");
-      deleteWritten(refusal);
+      files.deleteWritten(refusal);
       throw refusal;
     }
     return manifest;
@@ -123,40 +102,28 @@ final class BackupWriter {
 
   private Manifest.Source copy(Group group, ClusterSnapshot snapshot, Layout layout)
       throws BackupException, IOException, InterruptedException {
-    List<Manifest.Chunk> chunks = new ArrayList<>();
-    long objects = 0;
-    try (var pages = new PageFetcher(snapshot, group.getId(), throttle, downloads);
-        var files = new Pipeline<Manifest.Chunk>(FILES_AT_ONCE)) {
-      Optional<ExportPage> page = pages.next();
-      for (int number = 1; page.isPresent(); number++) {
-        List<ExportPage> gathered = new ArrayList<>();
-        for (long bytes = 0; page.isPresent() && bytes < Chunks.CHUNK_BYTES; page = pages.next()) {
-          gathered.add(withoutRetiredShards(page.get(), layout));
-          bytes += page.get().getSerializedSize();
-          objects += objectsIn(page.get());
-        }
-        if (files.isFull()) {
-          chunks.add(files.take());
-        }
-        files.start(number, it -> store(group, it, gathered));
-      }
-      while (!files.isEmpty()) {
-        chunks.add(files.take());
-      }
+    ChunkWriter.Written written;
+    try (var pages = new PageFetcher(snapshot, group.getId(), throttle, downloads)) {
+      written =
+          files.write(
+              group.getId(),
+              FILES_AT_ONCE,
+              () -> pages.next().map(it -> withoutRetiredShards(it, layout)));
     }
     snapshot.release(group.getId());
     boolean isShard = group.getKind() == Group.Kind.SHARD;
     if (isShard) {
-      progress.accept("Copied shard %d: %d objects.".formatted(group.getId(), objects));
+      progress.accept("Copied shard %d: %d objects.".formatted(group.getId(), written.objects()));
     }
     long logIndex = snapshot.logIndexOf(group.getId());
     return new Manifest.Source(
-        group.getId(), isShard, group.getHome(), logIndex, group.getRoundedTerm(), objects, chunks);
-  }
-
-  static long objectsIn(ExportPage page) {
-    return page.getHomesCount()
-        + page.getPiecesList().stream().filter(ObjectPiece::hasLease).count();
+        group.getId(),
+        isShard,
+        group.getHome(),
+        logIndex,
+        group.getRoundedTerm(),
+        written.objects(),
+        written.chunks());
   }
 
   /** A restore knows the regions only of those shards that the backup has. */
@@ -176,32 +143,5 @@ final class BackupWriter {
 
   private static List<Group> openShardsIn(Layout layout) {
     return layout.groups(Group.Kind.SHARD).stream().filter(Group::getFounded).toList();
-  }
-
-  private Manifest.Chunk store(Group group, int number, List<ExportPage> pages)
-      throws BackupException, IOException, InterruptedException {
-    String name = Manifest.fileOf(id, group.getId(), number);
-    ExportPage.Builder joined = ExportPage.newBuilder();
-    pages.forEach(joined::mergeFrom);
-    byte[] file = Chunks.compress(joined.clearNext().build().toByteArray());
-    return uploads.transfer(
-        file,
-        file.length,
-        it -> {
-          // A write that is interrupted may still have made the file.
-          written.add(name);
-          storage.write(name, it);
-          return Chunks.describe(number, it);
-        });
-  }
-
-  private void deleteWritten(Exception cause) {
-    try {
-      for (String name : written) {
-        storage.delete(name);
-      }
-    } catch (IOException e) {
-      cause.addSuppressed(e);
-    }
   }
 }

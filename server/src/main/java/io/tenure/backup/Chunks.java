@@ -26,6 +26,9 @@ public final class Chunks {
   private static final int SAMPLE_BYTES = 32 << 10;
   private static final int SAMPLE_EVERY_BYTES = 1 << 20;
 
+  /** Below this, the samples would cost much of what they could save. */
+  private static final int LEAST_SAMPLED_BYTES = 512 << 10;
+
   /** The default level would set the pace of a backup: see journal/pipelined-transfer.md. */
   private static final class FastGzip extends GZIPOutputStream {
     FastGzip(OutputStream file, int strategy) throws IOException {
@@ -38,7 +41,15 @@ public final class Chunks {
   private Chunks() {}
 
   public static byte[] compress(byte[] page) {
-    return gzip(page, strategyFor(page));
+    return gzip(
+        page, page.length < LEAST_SAMPLED_BYTES ? Deflater.DEFAULT_STRATEGY : strategyFor(page));
+  }
+
+  /** The reverse of {@link #compress}. */
+  public static byte[] expand(byte[] file) throws IOException {
+    try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(file), BUFFER_BYTES)) {
+      return in.readNBytes(2 * BackupStorage.MOST_FILE_BYTES);
+    }
   }
 
   private static byte[] gzip(byte[] page, int strategy) {

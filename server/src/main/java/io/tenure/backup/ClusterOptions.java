@@ -13,7 +13,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** How the two commands reach a cluster. */
-final class ClusterOptions {
+public final class ClusterOptions {
   /** A node without a map asks for one every 2 s at least, and then reports within a second. */
   private static final Duration TIME_TO_JOIN = Duration.ofSeconds(4);
 
@@ -68,8 +68,16 @@ final class ClusterOptions {
     } while (client.currentLayout().map().getNodesCount() > joined);
   }
 
-  RestoreClient connectTo(String object) {
-    return new RestoreClient(object, urls, credentials, patience);
+  public RestoreClient connectToEdges() {
+    return new RestoreClient("", urls, credentials, patience);
+  }
+
+  public static String idOf(RestoreClient cluster) throws BackupException, InterruptedException {
+    try {
+      return cluster.clusterId();
+    } catch (RestoreClient.Failed e) {
+      throw new BackupException(e.getMessage());
+    }
   }
 
   ClusterClient connect() throws BackupException {

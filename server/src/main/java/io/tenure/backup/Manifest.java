@@ -1,7 +1,9 @@
 package io.tenure.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
 
+import com.google.protobuf.ByteString;
 import io.tenure.legacy.EarlierFormats;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Formats;
@@ -15,6 +17,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -57,6 +60,7 @@ public record Manifest(
   private static final Pattern FIRST_LINE =
       Pattern.compile("tenure-backup ([0-9]{1,4}) sha256:([0-9a-f]{64})\n");
   private static final int LONGEST_FIRST_LINE_BYTES = 100;
+  private static final Pattern MOMENT = Pattern.compile("at-([0-9]{1,19})-(.+)");
 
   public Manifest {
     if (!id.matches("[0-9A-Za-z-]{1,64}")
@@ -99,6 +103,53 @@ public record Manifest(
     }
   }
 
+  public static Manifest of(
+      ClusterMap map, ByteString idSecret, String id, Instant takenAt, List<Source> sources) {
+    return new Manifest(
+        Formats.of(map.getFormat()),
+        id,
+        takenAt.toString(),
+        map.getCluster(),
+        map.getGeneration(),
+        HexFormat.of().formatHex(idSecret.toByteArray()),
+        map.getRestore().getHasLostIdSecret(),
+        map.getRestore().getAncestorsList(),
+        retiredTermsIn(map),
+        sources);
+  }
+
+  /** For the backup that an archive gives of one moment. The time is in nanoseconds since 1970. */
+  public static String idOfMoment(String cluster, long time) {
+    return "at-%d-%s".formatted(time, cluster);
+  }
+
+  /** The time in such an id, if it is one of that cluster's. */
+  static OptionalLong momentIn(String id, String cluster) {
+    Matcher moment = MOMENT.matcher(id);
+    return moment.matches() && moment.group(2).equals(cluster)
+        ? OptionalLong.of(Long.parseUnsignedLong(moment.group(1)))
+        : OptionalLong.empty();
+  }
+
+  /** The same cluster at a later moment. Its sources' places in their logs are lower bounds. */
+  public Manifest asOfMoment(long time, List<Source> later) {
+    return withFiles(idOfMoment(cluster, time), Instant.EPOCH.plusNanos(time).toString(), later);
+  }
+
+  public Manifest withFiles(String otherId, String otherTime, List<Source> others) {
+    return new Manifest(
+        format,
+        otherId,
+        otherTime,
+        cluster,
+        generation,
+        idSecret,
+        inheritsLostIds,
+        ancestors,
+        retiredTerms,
+        others);
+  }
+
   static Map<Integer, Long> retiredTermsIn(ClusterMap map) {
     return map.getRetiredShardsList().stream()
         .collect(Collectors.toMap(Group::getId, Group::getRoundedTerm));
@@ -112,7 +163,7 @@ public record Manifest(
     return Instant.parse(time).toEpochMilli();
   }
 
-  static String fileOf(String id, int group, int chunk) {
+  public static String fileOf(String id, int group, int chunk) {
     return "%s/group-%d-%05d.gz".formatted(id, group, chunk);
   }
 
@@ -182,6 +233,10 @@ public record Manifest(
   }
 
   private boolean isInThePastOf(Restore origin) {
+    OptionalLong moment = momentIn(id, cluster);
+    if (moment.isPresent()) {
+      return moment.getAsLong() <= momentIn(origin.getBackup(), cluster).orElse(0);
+    }
     Predicate<Source> wasReached =
         shard ->
             origin.getSourcePositionsList().stream()
@@ -192,6 +247,14 @@ public record Manifest(
                             && it.getLogIndex() >= shard.logIndex());
     return id.equals(origin.getBackup())
         || (cluster.equals(origin.getSourceCluster()) && shards().stream().allMatch(wasReached));
+  }
+
+  /** Whether an object with as many commits in both has the same ones. A vouch gives some up. */
+  boolean isContinuedBy(Manifest later) {
+    Map<Integer, Long> terms = shards().stream().collect(toMap(Source::group, Source::roundedTerm));
+    return cluster.equals(later.cluster)
+        && later.shards().stream()
+            .allMatch(it -> it.roundedTerm() == terms.getOrDefault(it.group(), 0L));
   }
 
   String summary() {

@@ -7,23 +7,24 @@ import io.tenure.wire.RestorePieces;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.List;
 
-/** Cuts an object's rows into pieces, and keeps those in a temporary folder. */
-final class PieceFiles implements AutoCloseable {
-  private final Path folder = Files.createTempDirectory("tenure-restore-");
+/** Cuts an object's rows into pieces. All but the last wait in temporary files. */
+public final class PieceFiles implements AutoCloseable {
+  private final Scratch scratch;
+  private final List<Path> files = new ArrayList<>();
   private final RestorePiece.Builder open = RestorePiece.newBuilder();
   private int openBytes;
-  private int count;
 
-  PieceFiles() throws IOException {}
+  /** Null until there is a piece. */
+  private RestorePiece last;
 
-  /** A file for another use, which is deleted with the pieces. */
-  Path scratch() {
-    return folder.resolve("scratch");
+  public PieceFiles(Scratch scratch) {
+    this.scratch = scratch;
   }
 
-  void add(Entry row) throws IOException {
+  public void add(Entry row) throws IOException {
     int bytes = row.getSerializedSize();
     if (open.getRowsCount() == RestorePieces.ROWS || openBytes + bytes > RestorePieces.BYTES) {
       endPiece();
@@ -46,15 +47,18 @@ final class PieceFiles implements AutoCloseable {
     }
   }
 
-  /** Returns the number of pieces. */
+  /** Returns the number of pieces. A state without rows has one, which is empty. */
   int finish() throws IOException {
     endPiece();
-    return count;
+    return files.size() + 1;
   }
 
   private void endPiece() throws IOException {
     if (open.getRowsCount() > 0) {
-      Files.write(fileOf(count++), open.build().toByteArray());
+      if (last != null) {
+        files.add(Files.write(scratch.newPath(), last.toByteArray()));
+      }
+      last = open.build();
       open.clear();
       openBytes = 0;
     }
@@ -62,20 +66,16 @@ final class PieceFiles implements AutoCloseable {
 
   /** Any thread may call this. */
   RestorePiece read(int index) throws IOException {
-    return RestorePiece.parseFrom(Files.readAllBytes(fileOf(index)));
-  }
-
-  private Path fileOf(int index) {
-    return folder.resolve("piece-" + index);
+    if (index < files.size()) {
+      return RestorePiece.parseFrom(Files.readAllBytes(files.get(index)));
+    }
+    return last != null ? last : RestorePiece.getDefaultInstance();
   }
 
   @Override
   public void close() throws IOException {
-    try (Stream<Path> files = Files.list(folder)) {
-      for (Path file : files.toList()) {
-        Files.delete(file);
-      }
+    for (Path file : files) {
+      Files.delete(file);
     }
-    Files.delete(folder);
   }
 }

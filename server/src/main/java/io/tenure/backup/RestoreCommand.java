@@ -1,13 +1,15 @@
 package io.tenure.backup;
 
+import io.tenure.backup.archive.Archive;
+import io.tenure.backup.archive.ArchiveCheck;
+import io.tenure.backup.archive.Moment;
+import io.tenure.backup.archive.Times;
 import io.tenure.backup.storage.BackupStorage;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -25,7 +27,8 @@ import picocli.CommandLine.Spec;
       "Checks a backup, fills a new cluster from it, and opens that cluster to clients.",
       "Start the cluster with --await-restore. It may have any size. If this command is cut short,"
           + " run it again.",
-      "With --object, it sets single objects of a live cluster back instead."
+      "With --at, it takes any moment of an archive in place of a backup.",
+      "With --object or --type, it sets objects of a live cluster back instead."
     },
     footer = "Exits with 1 if the backup is damaged, or the restore is not complete.")
 public final class RestoreCommand implements Callable<Integer> {
@@ -71,31 +74,8 @@ public final class RestoreCommand implements Callable<Integer> {
   @Option(names = "--release", description = "Ends the hold of a cluster that has this backup.")
   private boolean releases;
 
-  // Repairs one object without a second cluster. Off because it discards that object's later
-  // writes. Give it after a bug has damaged the object. See journal/repairing-one-object.md.
-  @Option(
-      names = "--object",
-      paramLabel = "TYPE/NAME",
-      description =
-          "Replaces only this object's state, in a live cluster. It may be repeated. --url must be an edge's.")
-  private Set<String> objects = new LinkedHashSet<>();
-
-  // It has no default, because ringing an alarm again may charge twice, and dropping it may stop a
-  // tick for good. Give it when the command asks. See journal/repairing-one-object.md.
-  @Option(
-      names = "--due-alarms",
-      paramLabel = "ring|drop",
-      description = "With --object: what becomes of its alarms whose time has passed since.")
-  private ObjectRestorer.DueAlarms dueAlarms;
-
-  // Takes an object from a history that this cluster has not been through. Off because a call or
-  // message that is in that state would apply again. Give it once no client repeats such calls. See
-  // journal/bugs/object-from-a-later-backup-applies-a-key-twice.md.
-  @Option(
-      names = "--forget-keys",
-      description =
-          "With --object: accepts a backup whose idempotency keys and messages this cluster does not know. Their repeats apply again.")
-  private boolean forgetsKeys;
+  @Mixin private MomentOptions when;
+  @Mixin private ObjectsCommand objects;
 
   @Spec private CommandSpec command;
 
@@ -109,17 +89,10 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     checkOptions();
     try (BackupStorage storage = storageOptions.open()) {
-      var backup = new BackupReader(storage);
-      if (onlyVerifies) {
-        backup.verify();
-        System.out.println("The backup is sound: " + backup.manifest.summary() + ".");
-      } else if (!objects.isEmpty()) {
-        restoreObjects(backup);
-      } else if (releases) {
-        new Restorer(backup, clusterOptions.connect(), System.out::println).release();
+      if (when.isGiven() || (!BackupReader.isIn(storage) && hasArchive(storage))) {
+        useArchive(storage);
       } else {
-        new Restorer(backup, clusterOptions.connectToRestore(), System.out::println)
-            .restore(renaming, purpose());
+        useBackup(new BackupReader(storage));
       }
       return 0;
     } catch (BackupException e) {
@@ -130,18 +103,49 @@ public final class RestoreCommand implements Callable<Integer> {
     return 1;
   }
 
-  /** Stops at the first failure, which is often one that all the others would meet too. */
-  private void restoreObjects(BackupReader backup)
-      throws BackupException, IOException, InterruptedException {
-    Queue<String> left = new ArrayDeque<>(objects);
+  /** Whoever restores a backup need not be allowed to list its place. */
+  private static boolean hasArchive(BackupStorage storage) {
     try {
-      for (; !left.isEmpty(); left.remove()) {
-        var target = clusterOptions.connectTo(left.element());
-        new ObjectRestorer(backup, target, dueAlarms, System.out::println).restore(forgetsKeys);
-      }
-    } finally {
-      if (!left.isEmpty() && objects.size() > 1) {
-        System.err.println("tenure restore: still to be restored: " + String.join(", ", left));
+      return !Archive.clustersIn(storage).isEmpty();
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private void useBackup(BackupReader backup)
+      throws BackupException, IOException, InterruptedException {
+    if (onlyVerifies) {
+      backup.verify();
+      System.out.println("The backup is sound: " + backup.manifest.summary() + ".");
+    } else if (objects.isGiven()) {
+      objects.restoreFrom(backup, clusterOptions);
+    } else if (releases) {
+      new Restorer(backup, clusterOptions.connect(), System.out::println).release();
+    } else {
+      new Restorer(backup, clusterOptions.connectToRestore(), System.out::println)
+          .restore(renaming, purpose());
+    }
+  }
+
+  private void useArchive(BackupStorage place)
+      throws BackupException, IOException, InterruptedException {
+    if (releases) {
+      List<String> clusters = Archive.clustersIn(place);
+      new Restorer(/* backup= */ null, clusterOptions.connect(), System.out::println)
+          .release(id -> clusters.stream().anyMatch(it -> Manifest.momentIn(id, it).isPresent()));
+    } else if (onlyVerifies && !when.isGiven()) {
+      List<String> spans = ArchiveCheck.of(when.archiveIn(place, Optional.empty()));
+      System.out.println("The archive is sound.");
+      spans.forEach(System.out::println);
+    } else if (!when.isGiven()) {
+      throw new BackupException("this place holds an archive. Give --at TIME, or --at latest");
+    } else if (objects.isGiven()) {
+      objects.restoreFrom(place, when, clusterOptions);
+    } else {
+      Moment moment = when.momentIn(when.archiveIn(place, Optional.empty()));
+      System.out.printf("Rebuilding the cluster as of %s.%n", Times.instant(moment.time()));
+      try (var scratch = new Scratch()) {
+        useBackup(moment.extract(Selection.EVERYTHING, scratch));
       }
     }
   }
@@ -156,15 +160,11 @@ public final class RestoreCommand implements Callable<Integer> {
   private void checkOptions() {
     boolean fillsCluster = holds || replaces || (!renaming.isEmpty() && !onlyVerifies);
     require(
-        Stream.of(onlyVerifies, !objects.isEmpty(), releases, fillsCluster).filter(it -> it).count()
+        Stream.of(onlyVerifies, objects.isGiven(), releases, fillsCluster).filter(it -> it).count()
             <= 1,
         "--verify-only, --object and --release go neither together nor with --hold, --replace or --region.");
     require(!holds || !replaces, "Give either --hold or --replace.");
-    require(!forgetsKeys || !objects.isEmpty(), "--forget-keys goes only with --object.");
-    require(
-        objects.stream().allMatch(it -> it.matches("(?s)[^/]+/.+")),
-        "Name the object as TYPE/NAME.");
-    require(dueAlarms == null || !objects.isEmpty(), "--due-alarms goes only with --object.");
+    objects.mistake(when.isGiven()).ifPresent(mistake -> require(false, mistake));
   }
 
   private void require(boolean holdsTrue, String otherwise) {

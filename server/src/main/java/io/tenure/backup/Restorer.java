@@ -132,8 +132,13 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
   }
 
   void release() throws BackupException, InterruptedException {
+    release(backup.manifest.id()::equals);
+  }
+
+  /** Takes a test of the id of the backup that the cluster has been given. */
+  void release(Predicate<String> isMeant) throws BackupException, InterruptedException {
     Restore present = cluster.currentLayout().map().getRestore();
-    if (!present.getIsComplete() || !present.getBackup().equals(backup.manifest.id())) {
+    if (!present.getIsComplete() || !isMeant.test(present.getBackup())) {
       throw new BackupException("this cluster has not been restored from this backup");
     }
     request(

@@ -4,16 +4,16 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /** Holds several threads to one rate. Time that goes unused is not saved up for a burst. */
-final class Throttle {
+public final class Throttle {
   private final double nanosPerByte;
   private long freeNanos = System.nanoTime();
 
-  Throttle(double bytesPerSecond) {
+  public Throttle(double bytesPerSecond) {
     this.nanosPerByte = SECONDS.toNanos(1) / bytesPerSecond;
   }
 
   /** Waits until the bytes before these have had their time. */
-  void take(int bytes) throws InterruptedException {
+  public void take(int bytes) throws InterruptedException {
     NANOSECONDS.sleep(charge(bytes));
   }
 

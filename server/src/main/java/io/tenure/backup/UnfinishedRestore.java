@@ -9,9 +9,8 @@ import io.tenure.wire.RestorePiece;
 import io.tenure.wire.RestorePieces;
 import io.tenure.wire.StateKeys;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.HexFormat;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * What a backup holds of a restore of its object that was under way. While a host copies the pieces
@@ -24,24 +23,22 @@ final class UnfinishedRestore {
     void forEach(Visitor visitor) throws BackupException, IOException;
   }
 
-  private final Path scratch;
-  private RestoreHead head = RestoreHead.getDefaultInstance();
+  /** The object's rows in a range of keys. */
+  @FunctionalInterface
+  interface Stored {
+    void forEachRow(ByteString from, ByteString to, Visitor visitor)
+        throws BackupException, IOException;
+  }
+
+  private final Stored stored;
+  private final RestoreHead head;
 
   /** A row that the next piece may continue, or null. */
   private Entry open;
 
-  /** It keeps the pieces in files beside this one. */
-  UnfinishedRestore(Path scratch) {
-    this.scratch = scratch;
-  }
-
-  /** Takes the head and the pieces, in any order. */
-  void add(Entry row) throws IOException {
-    if (row.getKey().equals(StateKeys.RESTORE_HEAD)) {
-      head = RestoreHead.parseFrom(row.getValue());
-    } else {
-      Files.write(fileOf(row.getKey()), row.getValue().toByteArray());
-    }
+  UnfinishedRestore(Stored stored) throws BackupException, IOException {
+    this.stored = stored;
+    this.head = RestoreHead.parseFrom(valueAt(StateKeys.RESTORE_HEAD));
   }
 
   boolean isDecided() {
@@ -105,11 +102,15 @@ final class UnfinishedRestore {
     }
   }
 
-  private RestorePiece read(int index) throws IOException {
-    return RestorePiece.parseFrom(Files.readAllBytes(fileOf(RestorePieces.keyOf(index))));
+  private RestorePiece read(int index) throws BackupException, IOException {
+    return RestorePiece.parseFrom(valueAt(RestorePieces.keyOf(index)));
   }
 
-  private Path fileOf(ByteString key) {
-    return Path.of(scratch + "-" + HexFormat.of().formatHex(key.toByteArray()));
+  /** Empty if there is no such row. */
+  private ByteString valueAt(ByteString key) throws BackupException, IOException {
+    List<ByteString> found = new ArrayList<>(1);
+    stored.forEachRow(
+        key, key.concat(ByteString.copyFrom(new byte[1])), row -> found.add(row.getValue()));
+    return ByteString.copyFrom(found);
   }
 }

@@ -100,6 +100,14 @@ public final class DevCommand implements Callable<Integer> {
   boolean awaitsRestore;
 
   @Option(
+      names = "--archive",
+      paramLabel = "PLACE",
+      defaultValue = "${env:TENURE_ARCHIVE}",
+      description =
+          "Keep the cluster's history in this folder or bucket, or with 'none' nowhere (default: TENURE_ARCHIVE, or DIR/archive).")
+  String archive;
+
+  @Option(
       names = "--node-option",
       paramLabel = "FLAG",
       description = "A flag for every node, like --node-option=--idle-release=5s.")
@@ -164,8 +172,21 @@ public final class DevCommand implements Callable<Integer> {
       demo.ifPresent(page -> flags.add("--allow-origin=" + String.join(",", page.origins())));
     }
     DevFolder folder = data == null ? app.defaultFolder(root) : new DevFolder(data);
+    if (flags.stream().noneMatch(flag -> flag.matches("--archive(=.*)?"))) {
+      archiveIn(folder).ifPresent(place -> flags.add("--archive=" + place));
+    }
     return new NodeCommands(
         root, folder, nodes, RoundTrips.parse(rtt), app.hostFlags(root, folder), jvmOptions, flags);
+  }
+
+  private Optional<String> archiveIn(DevFolder folder) {
+    if (archive == null) {
+      return Optional.of(folder.path().resolve("archive").toString());
+    } else if (archive.equals("none")) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        archive.contains("://") ? archive : Path.of(archive).toAbsolutePath().toString());
   }
 
   /** Ends only by failing to start, or with the whole process on a signal. */

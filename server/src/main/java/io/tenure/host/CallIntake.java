@@ -128,6 +128,7 @@ final class CallIntake {
     Reply.Builder mistake = CallCheck.mistakeIn(call, type, method);
     Work work;
     if (call.hasOrigin()) {
+      shared.messaging().time.hear(call.getOrigin().getTime());
       work = workOfObject(call);
     } else {
       work = method != null && !method.looksBuiltIn ? Work.Invoke.METHOD : workOfEdge(call);

@@ -295,6 +295,7 @@ public final class Host implements Receiver {
     switch (message) {
       case BatchResult result -> {
         shared.fence().heard(result);
+        shared.messaging().time.hear(result.getTime());
         residenceOf(result.getShard()).receive(result);
       }
       case ClaimAhead claim
@@ -307,6 +308,7 @@ public final class Host implements Receiver {
       case Answer answer -> {
         if (answer.hasLook()) {
           shared.fence().heard(answer.getLook());
+          shared.messaging().time.hear(answer.getLook().getTime());
         }
         shared.asker().answered(answer);
       }

@@ -14,6 +14,7 @@ import io.tenure.host.object.HostContext;
 import io.tenure.host.object.Request;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.shard.ShardClient;
+import io.tenure.host.turn.HeardTime;
 import io.tenure.runtime.Turns;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
@@ -57,6 +58,7 @@ final class HostAdmission {
   private final Context context;
   private final Subscriptions subscriptions;
   private final Turns turns;
+  private final HeardTime time;
   private final OverloadDetector overload;
   private final Map<ClockId, Deadline.SenderClock> edgeClocks = new HashMap<>();
   private final Counter refusals;
@@ -89,6 +91,7 @@ final class HostAdmission {
     this.subscriptions = shared.subscriptions();
     this.context = shared.context();
     this.turns = shared.turns();
+    this.time = shared.messaging().time;
     this.overload = shared.overload();
     this.limiter = shared.buffers().calls().newLoopLimiter(MAX_CALLS);
     this.pauses = new PauseDetector(context.nanoTime());
@@ -213,6 +216,9 @@ final class HostAdmission {
       if (status == Status.EXPIRED) {
         reply.setStatus(Status.NOT_HERE).clearValue();
       }
+    }
+    if (time.latest() != 0 && call.hasOrigin()) {
+      reply.setTime(time.latest());
     }
     reply.setId(call.getId()).setHostPressure(pressureOn(call)).setHostIsStopping(isStopping);
     context.outbox().send(edge, reply.build());

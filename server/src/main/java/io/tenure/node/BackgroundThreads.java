@@ -32,7 +32,7 @@ import java.util.regex.Pattern;
 final class BackgroundThreads {
   private static final Pattern NAMES =
       Pattern.compile(
-          "\\d+ \\((ZWorker|C[12] Compiler|table-(writer|merger|reclaimer)|rocksdb:high|heap-pages)");
+          "\\d+ \\((ZWorker|C[12] Compiler|table-(writer|merger|reclaimer)|rocksdb:high|heap-pages|archive-)");
   private static final String MERGER = "(table-merger";
   private static final int MOST_NICENESS = 19;
   private static final File TASKS = new File("/proc/self/task");

@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 import picocli.CommandLine.TypeConversionException;
 
 final class Durations {
-  private static final Pattern FORM = Pattern.compile("([1-9][0-9]{0,5})(ms|s|m|h)");
+  private static final Pattern FORM = Pattern.compile("([1-9][0-9]{0,5})(ms|s|m|h|d)");
 
   private Durations() {}
 
@@ -28,6 +28,7 @@ final class Durations {
       case "ms" -> Duration.ofMillis(count);
       case "s" -> Duration.ofSeconds(count);
       case "m" -> Duration.ofMinutes(count);
+      case "d" -> Duration.ofDays(count);
       default -> Duration.ofHours(count);
     };
   }

@@ -320,6 +320,7 @@ final class Membership implements Member.Owner {
   @Override
   public Vitals vitals() {
     return vitals.read().toBuilder()
+        .mergeFrom(replicas.map(ReplicaRoles::archiveVitals).orElse(Vitals.getDefaultInstance()))
         .addAllTroubledReplicas(replicas.map(ReplicaRoles::troubles).orElse(List.of()))
         .addAllSecondCopies(replicas.map(own -> own.shares.secondCopies()).orElse(List.of()))
         .putAllDeadLetters(replicas.map(ReplicaRoles::deadLetters).orElse(Map.of()))

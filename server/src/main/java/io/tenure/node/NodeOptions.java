@@ -128,6 +128,7 @@ final class NodeOptions {
   @Mixin EdgeOptions edge;
   @Mixin HostOptions host;
   @Mixin StoreOptions store;
+  @Mixin ArchiveOptions archive;
   @Mixin CoordinatorOptions coordinator;
 
   boolean has(Role role) {
@@ -208,6 +209,7 @@ final class NodeOptions {
     edge.check();
     host.check();
     store.check();
+    archive.check();
     coordinator.check();
     security.check(this);
     limits.check();

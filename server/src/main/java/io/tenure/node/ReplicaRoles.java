@@ -1,8 +1,10 @@
 package io.tenure.node;
 
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tenure.admin.VouchRefusal;
+import io.tenure.backup.archive.Archivers;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.Coordinator;
@@ -28,6 +30,7 @@ import io.tenure.wire.NodeInfo;
 import io.tenure.wire.ReplicaTrouble;
 import io.tenure.wire.Report;
 import io.tenure.wire.Timeouts;
+import io.tenure.wire.Vitals;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -49,6 +52,7 @@ final class ReplicaRoles {
   private final Replicas replicas;
   private final ReplicaHealth health;
   private final DeadLetterMeter deadLetters;
+  private final Archivers archivers;
   final ShareReporters shares = new ShareReporters();
 
   /** It is set before a replica starts, so that no machine sees an older map than its own. */
@@ -88,6 +92,7 @@ final class ReplicaRoles {
     transport.register(Address.raft(options.id), replicas);
     wiring.memory.count(replicas::bufferedBytes);
     this.deadLetters = new DeadLetterMeter(options.id, replicas::status, wiring.meters);
+    this.archivers = new Archivers(options.archive, () -> layout);
     measure(wiring.meters);
     DiskSpace.measure(folder.getParent(), wiring.meters);
   }
@@ -100,6 +105,11 @@ final class ReplicaRoles {
     total(meters, "tenure.store.entries.applied", ReplicaStatus::appliedIndex);
     total(meters, "tenure.store.checkpoints", ReplicaStatus::checkpoints);
     total(meters, "tenure.store.checkpoints.installed", ReplicaStatus::checkpointsInstalled);
+    Gauge.builder("tenure.archive.lag.seconds", archivers::longestLagSeconds).register(meters);
+    Gauge.builder("tenure.archive.waiting.ratio", archivers::waitingShare).register(meters);
+    Gauge.builder("tenure.archive.gaps", archivers::shardsInGap).register(meters);
+    FunctionCounter.builder("tenure.archive.written.bytes", archivers, Archivers::writtenBytes)
+        .register(meters);
   }
 
   private void total(MeterRegistry meters, String name, ToLongFunction<ReplicaStatus> each) {
@@ -185,15 +195,28 @@ final class ReplicaRoles {
           parts -> new Partition(parts, id -> layout.isOrWasShard(id), () -> homeBytesPerPartition);
       case SHARD ->
           parts ->
-              new Shard(
-                      parts,
-                      options.store.keyWindow,
-                      () -> leaseBytesPerShard,
-                      (object, isUsable) -> layout.crew(parts.group()).choose(object, isUsable),
-                      new MappedGroups(() -> layout))
-                  .limitingCopies(() -> copyLimits);
+              withArchive(
+                  group,
+                  new Shard(
+                          parts,
+                          options.store.keyWindow,
+                          () -> leaseBytesPerShard,
+                          (object, isUsable) -> layout.crew(parts.group()).choose(object, isUsable),
+                          new MappedGroups(() -> layout))
+                      .limitingCopies(() -> copyLimits));
       case UNRECOGNIZED -> throw new IllegalStateException("a group of a later version");
     };
+  }
+
+  private Shard withArchive(Group group, Shard shard) {
+    return options.archive.placeOf(group).isPresent() ? shard.archivingTo(archivers) : shard;
+  }
+
+  Vitals archiveVitals() {
+    return Vitals.newBuilder()
+        .setHasArchive(options.archive.place().isPresent())
+        .addAllArchiveTroubles(archivers.troubles())
+        .build();
   }
 
   List<Report.Led> led() {

@@ -12,11 +12,6 @@ public final class YjsCalls {
 
   public static final List<String> READS = List.of(of("since"), of("life"), of("lacks"));
 
-  /** Why no room, built in or not, is restored by itself. */
-  public static final String CANNOT_BE_SET_BACK =
-      "a Yjs room cannot be set back, since its editors would upload their later changes"
-          + " again. Open the backup with --hold, and copy the content into a new room";
-
   private YjsCalls() {}
 
   public static String of(String documentsMethod) {

@@ -315,6 +315,10 @@ public final class Reply extends FlatMessage {
     return rare.getTransactionState();
   }
 
+  public long getTime() {
+    return rare.getTime();
+  }
+
   public long getAgeClockMillis() {
     return rare.getAgeClockMillis();
   }
@@ -627,6 +631,11 @@ public final class Reply extends FlatMessage {
 
     public Builder setTransactionState(TransactionState value) {
       rare().setTransactionState(value);
+      return this;
+    }
+
+    public Builder setTime(long value) {
+      rare().setTime(value);
       return this;
     }
 

@@ -10,12 +10,12 @@ import java.nio.ByteBuffer;
 /**
  * The array behind a {@link ByteString}, or a copy if it has no single one. Nobody may write it.
  */
-final class SharedBytes extends ByteOutput {
-  byte[] bytes;
-  int start;
+public final class SharedBytes extends ByteOutput {
+  public byte[] bytes;
+  public int start;
   private final int length;
 
-  SharedBytes(ByteString source) {
+  public SharedBytes(ByteString source) {
     length = source.size();
     try {
       UnsafeByteOperations.unsafeWriteTo(source, this);
@@ -27,7 +27,7 @@ final class SharedBytes extends ByteOutput {
     }
   }
 
-  int end() {
+  public int end() {
     return start + length;
   }
 

@@ -7,6 +7,7 @@ import io.tenure.api.ReadOnly;
 import io.tenure.api.Rejected;
 import io.tenure.runtime.RoomDocument.Changes;
 import io.tenure.runtime.RoomDocument.Position;
+import io.tenure.wire.Hashes;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -104,13 +105,18 @@ final class EmbeddedYjs extends Yjs {
 
   OptionalLong ownAuthor(long generation) {
     Author known = author.get();
-    return known != null && known.generation == generation
+    return known != null && known.generation == historyOf(generation)
         ? OptionalLong.of(known.client)
         : OptionalLong.empty();
   }
 
   Void setOwnAuthor(long client, long generation) {
-    author.set(new Author(client, generation));
+    author.set(new Author(client, historyOf(generation)));
     return null;
+  }
+
+  /** A room that has been set back must not use the clocks of its lost edits again. */
+  private long historyOf(long generation) {
+    return generation ^ restoreMark().map(mark -> Hashes.mix(mark.event())).orElse(0L);
   }
 }

@@ -18,6 +18,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -318,7 +319,8 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs {
   @ReadOnly
   public Page since(byte[] state, long chunk) {
     requireNoDeletedAuthors(
-        deleted -> StateVector.decode(ByteString.copyFrom(state), deleted::contains).clients());
+        deleted -> StateVector.decode(ByteString.copyFrom(state), deleted::contains).clients(),
+        mark -> !mark.isIn(state));
     if (chunk > tally.get().nextChunk) {
       throw new Rejected(DELETED, "the document was deleted while it was being read");
     }
@@ -354,7 +356,15 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs {
   /** The {@link Page#life} of the document. */
   @ReadOnly
   public long life() {
-    return isEmpty() ? lastEvent() : beganAfter.get();
+    return isEmpty()
+        ? lastEvent()
+        : restoreMark().map(RestoreMark::event).orElseGet(beganAfter::get);
+  }
+
+  final Optional<RestoreMark> restoreMark() {
+    return !YjsType.STATE.isBound() || isEmpty()
+        ? Optional.empty()
+        : RestoreMark.in(YjsType.STATE.get(), beganAfter.get());
   }
 
   private void requireLife(long expected) {
@@ -377,14 +387,27 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs {
                     }
                   });
           return found;
-        });
+        },
+        _ -> hasLostStructsIn(update));
+  }
+
+  /** Whether it has more of an earlier author than the document that has been set back. */
+  private boolean hasLostStructsIn(byte[] update) {
+    StateVector own = outlineWith(updates.all().values()).state();
+    return UpdateReader.hasStruct(
+        ByteString.copyFrom(update),
+        struct ->
+            deletedAuthors.contains(struct.id().client())
+                && struct.end() > own.clockOf(struct.id().client()));
   }
 
   /**
    * Refuses a client whose copy is of a document that this room held before a deletion. The search
-   * finds the deleted authors in what that client has sent.
+   * finds the deleted authors in what that client has sent. A document that has been set back has
+   * those too, and then the other test decides.
    */
-  private void requireNoDeletedAuthors(Function<DeletedAuthors, Set<Long>> search) {
+  private void requireNoDeletedAuthors(
+      Function<DeletedAuthors, Set<Long>> search, Predicate<RestoreMark> isOfEarlierCopy) {
     long life = life();
     if (life == 0) {
       return;
@@ -394,6 +417,11 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs {
       lifeOfDeletedAuthors = life;
     }
     Set<Long> found = unlessMalformed(() -> search.apply(deletedAuthors));
+    if (!found.isEmpty()
+        && unlessMalformed(() -> restoreMark().filter(isOfEarlierCopy).isPresent())) {
+      throw new Rejected(
+          DELETED, "this is a copy of a document that has since been set back; use a new Y.Doc");
+    }
     // An older host may have let them back in, and then every editor of the room has their content.
     if (!found.isEmpty()
         && !found.stream().allMatch(outlineWith(updates.all().values())::hasStructsOf)) {
@@ -490,12 +518,14 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs {
   /** Adds all that is in no chunk and no block. */
   private void addLatest(Collection<byte[]> recent, MergedUpdates merged) {
     merged.addDeletionsOf(ByteString.copyFrom(outline.get()));
+    restoreMark().ifPresent(mark -> merged.add(mark.update()));
     recent.forEach(update -> merged.add(ByteString.copyFrom(update)));
   }
 
   private MergedUpdates outlineWith(Collection<byte[]> recent) {
     MergedUpdates merged = MergedUpdates.withoutContent();
     merged.add(ByteString.copyFrom(outline.get()));
+    restoreMark().ifPresent(mark -> merged.add(mark.update()));
     recent.forEach(update -> merged.add(ByteString.copyFrom(update)));
     return merged;
   }

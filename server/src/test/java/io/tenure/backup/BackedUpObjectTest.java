@@ -37,6 +37,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +47,8 @@ import tools.jackson.databind.json.JsonMapper;
 class BackedUpObjectTest {
   private static final MessageId ATTEMPT = MessageId.newBuilder().setEpoch(1).setNumber(5).build();
   private static final Lease LEASE = Lease.newBuilder().setEpoch(1).setHasEagerRows(true).build();
+
+  private static final Selection CALLEE = Selection.of(Set.of("t/callee"));
 
   @TempDir private Path folder;
 
@@ -124,10 +127,10 @@ class BackedUpObjectTest {
     URI url = URI.create("http://127.0.0.1:" + edge.getAddress().getPort());
     var client =
         new RestoreClient("t/callee", List.of(url), new AdminCredentials(), Duration.ofMinutes(1));
-    var restorer = new ObjectRestorer(backupOf("", preparedCallee()), client, null, _ -> {});
-
-    try {
-      assertThatThrownBy(() -> restorer.restore(/* forgetsKeys= */ true))
+    try (var scratch = new Scratch()) {
+      StateTable states = StateTable.of(backupOf("", preparedCallee()), CALLEE, scratch);
+      var restorer = new ObjectRestorer(states, null, /* forgetsKeys= */ true, scratch);
+      assertThatThrownBy(() -> restorer.restore("t/callee", client, 1, () -> {}))
           .hasMessageContaining("this command is newer than the cluster");
       assertThat(requests).hasValue(1);
     } finally {
@@ -208,10 +211,11 @@ class BackedUpObjectTest {
 
   private Map<String, String> stateIn(ObjectPiece... pieces) throws Exception {
     Map<String, String> state = new HashMap<>();
-    new BackedUpObject(backupOf("", pieces), "t/callee")
-        .forEachRow(
-            folder.resolve("scratch"),
-            row -> state.put(row.getKey().toStringUtf8(), row.getValue().toStringUtf8()));
+    try (var scratch = new Scratch()) {
+      StateTable.of(backupOf("", pieces), CALLEE, scratch)
+          .object("t/callee")
+          .forEachRow(row -> state.put(row.getKey().toStringUtf8(), row.getValue().toStringUtf8()));
+    }
     return state;
   }
 

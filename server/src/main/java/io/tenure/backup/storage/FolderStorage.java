@@ -7,13 +7,18 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** A backup in a folder. Only their owner may read its files, since they hold every object. */
 public record FolderStorage(Path folder) implements BackupStorage {
@@ -76,7 +81,57 @@ public record FolderStorage(Path folder) implements BackupStorage {
 
   @Override
   public void delete(String name) throws IOException {
-    Files.deleteIfExists(folder.resolve(name));
+    Path file = folder.resolve(name);
+    Files.deleteIfExists(file);
+    if (name.contains("/")) {
+      try {
+        Files.deleteIfExists(file.getParent());
+      } catch (DirectoryNotEmptyException _) {
+        // It goes with its last file.
+      }
+    }
+  }
+
+  @Override
+  public Optional<byte[]> read(String name, int offset, int length) throws IOException {
+    try (FileChannel channel = FileChannel.open(folder.resolve(name), READ)) {
+      return Optional.of(Channels.newInputStream(channel.position(offset)).readNBytes(length));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public List<Listed> list(String within, String after, int most) throws IOException {
+    List<Listed> found = new ArrayList<>();
+    addFiles(within, after, most, found);
+    return found;
+  }
+
+  /** Only the files that it takes cost a system call, since a folder may have thousands. */
+  private void addFiles(String within, String after, int most, List<Listed> found)
+      throws IOException {
+    List<String> names;
+    try (Stream<Path> files = Files.list(folder.resolve(within))) {
+      names = files.map(file -> within + file.getFileName()).sorted().toList();
+    } catch (NoSuchFileException _) {
+      return;
+    }
+    for (int i = 0; i < names.size() && found.size() < most; i++) {
+      String name = names.get(i);
+      if (name.compareTo(after) > 0 || after.startsWith(name + "/")) {
+        try {
+          var file = Files.readAttributes(folder.resolve(name), BasicFileAttributes.class);
+          if (file.isDirectory()) {
+            addFiles(name + "/", after, most, found);
+          } else if (name.compareTo(after) > 0) {
+            found.add(new Listed(name, file.size()));
+          }
+        } catch (NoSuchFileException _) {
+          // It has just been deleted.
+        }
+      }
+    }
   }
 
   /** A new folder is durable only once its parent has been synced. */

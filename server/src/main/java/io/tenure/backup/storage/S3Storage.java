@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,8 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
@@ -31,6 +34,7 @@ import software.amazon.awssdk.utils.Md5Utils;
 public final class S3Storage implements BackupStorage {
   private static final int PRECONDITION_FAILED = 412;
   private static final int NOT_IMPLEMENTED = 501;
+  private static final int BEYOND_THE_END = 416;
 
   /** A rival needs three more requests to finish or to give way. */
   private static final int MOST_LOOKS = 150;
@@ -52,6 +56,12 @@ public final class S3Storage implements BackupStorage {
   /** The path is a bucket and perhaps a prefix. Without an endpoint, the store is Amazon's. */
   public S3Storage(String path, Optional<URI> endpoint, String region) {
     this(path, endpoint, region, new S3Retries(PATIENCE, System.err::println), LONGEST_STALL);
+  }
+
+  /** For a caller that repeats its requests by itself, and has to deliver within seconds. */
+  public static S3Storage impatient(String path, Optional<URI> endpoint, String region) {
+    return new S3Storage(
+        path, endpoint, region, new S3Retries(Duration.ZERO, _ -> {}), LONGEST_STALL);
   }
 
   S3Storage(
@@ -231,11 +241,37 @@ public final class S3Storage implements BackupStorage {
 
   @Override
   public Optional<byte[]> read(String name) throws IOException {
-    return retries.run("read " + name, () -> download(name));
+    return retries.run("read " + name, () -> download(name, /* range= */ null));
   }
 
-  private Optional<byte[]> download(String name) throws IOException {
-    try (var in = client.getObject(it -> it.bucket(bucket).key(prefix + name))) {
+  @Override
+  public Optional<byte[]> read(String name, int offset, int length) throws IOException {
+    String range = "bytes=%d-%d".formatted(offset, offset + length - 1L);
+    return retries.run("read " + name, () -> download(name, range));
+  }
+
+  @Override
+  public List<Listed> list(String folder, String after, int most) throws IOException {
+    List<Listed> found = new ArrayList<>();
+    ListObjectsV2Request.Builder request =
+        ListObjectsV2Request.builder().bucket(bucket).prefix(prefix + folder);
+    request.startAfter(after.isEmpty() ? null : prefix + after);
+    while (true) {
+      ListObjectsV2Request next = request.maxKeys(most - found.size()).build();
+      ListObjectsV2Response page = retries.run("list the bucket", () -> client.listObjectsV2(next));
+      // Some stores list folders too.
+      page.contents().stream()
+          .filter(it -> !it.key().endsWith("/"))
+          .forEach(it -> found.add(new Listed(it.key().substring(prefix.length()), it.size())));
+      if (found.size() >= most || !Boolean.TRUE.equals(page.isTruncated())) {
+        return found;
+      }
+      request.continuationToken(page.nextContinuationToken());
+    }
+  }
+
+  private Optional<byte[]> download(String name, String range) throws IOException {
+    try (var in = client.getObject(it -> it.bucket(bucket).key(prefix + name).range(range))) {
       byte[] content = in.readNBytes(MOST_FILE_BYTES);
       // A connection that closes early can look like the end of the file.
       Long announced = in.response().contentLength();
@@ -246,6 +282,11 @@ public final class S3Storage implements BackupStorage {
       return Optional.of(content);
     } catch (NoSuchKeyException e) {
       return Optional.empty();
+    } catch (S3Exception e) {
+      if (range != null && e.statusCode() == BEYOND_THE_END) {
+        return Optional.of(new byte[0]);
+      }
+      throw e;
     }
   }
 

@@ -5,17 +5,13 @@ import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
-import io.tenure.payload.YjsCalls;
 import io.tenure.wire.Methods;
-import io.tenure.yjs.Yjs;
 import java.util.Map;
 
 /** {@code POST /v1/admin/objects/{type}/{name}/restore}, which only the command uses. */
 record RestoreRoute(Lane edge, HttpConnection client) {
-  void serve(String object, ByteString request) throws Refusal {
-    if (object.startsWith(Yjs.TYPE + "/")) {
-      throw Refusal.badRequest(YjsCalls.CANNOT_BE_SET_BACK);
-    }
+  void serve(String object, ByteString request) {
+
     var call = new Invocation(object, Methods.RESTORE, request, false, "", "", false);
     edge.call(client.share, call, this::answer);
   }

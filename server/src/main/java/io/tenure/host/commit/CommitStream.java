@@ -15,6 +15,7 @@ import io.tenure.wire.Operations;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * The numbered batches that one tenancy sends to its shard. Many are in flight at once, and each is
@@ -64,6 +65,7 @@ public final class CommitStream {
   private final Batch.Builder open;
   private final Operations.Builder operations = new Operations.Builder(0);
   private ExtraDelay delay = new ExtraDelay();
+  private LongSupplier logicalTime = () -> 0;
 
   private int openClears;
   private boolean openIsAwaited;
@@ -95,6 +97,11 @@ public final class CommitStream {
     this.lastAwaitedNanos = context.nanoTime();
     this.lastFullNanos = context.nanoTime() - DOUBT_NANOS;
     this.lastResentNanos = context.nanoTime() - RESEND_NANOS;
+  }
+
+  /** Each batch then says what time the host has heard. */
+  public void dateBy(LongSupplier heard) {
+    logicalTime = heard;
   }
 
   /** Returns the number of the batch that carries the operation. */
@@ -277,7 +284,7 @@ public final class CommitStream {
   }
 
   private void seal() {
-    open.setHostIsFull(wantsNoMoreObjects.getAsBoolean());
+    open.setHostIsFull(wantsNoMoreObjects.getAsBoolean()).setTime(logicalTime.getAsLong());
     Batch batch = open.setOperations(operations.build()).build();
     assert operations.count() <= BATCH_OPERATIONS : "a full batch is sealed at once";
     assert inFlight.isEmpty() || inFlight.getLast().batch().getNumber() == batch.getNumber() - 1

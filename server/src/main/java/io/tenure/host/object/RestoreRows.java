@@ -7,6 +7,7 @@ import io.tenure.cluster.Layout;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.turn.RawSocketRows;
 import io.tenure.host.turn.Turn;
+import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.wire.ClusterMap;
@@ -21,7 +22,9 @@ import io.tenure.wire.RestoreRequest;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.Status;
 import java.util.BitSet;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -66,7 +69,8 @@ record RestoreRows(Turn turn) {
   }
 
   /** Answers with the head, from which the command sees whether its piece was taken. */
-  Reply.Builder serve(ByteString arguments, Tenancy tenancy, long nowMillis) {
+  Reply.Builder serve(
+      ByteString arguments, Tenancy tenancy, long nowMillis, BooleanSupplier objectExists) {
     Layout layout = tenancy.shared.context().layout();
     RestoreRequest request = parse(RestoreRequest.parser(), arguments).orElse(null);
     if (request == null || (request.getNumber() != 0 && !RestorePieces.isSound(request))) {
@@ -74,6 +78,13 @@ record RestoreRows(Turn turn) {
     } else if (request.getNumber() != 0 && request.getFormat() < layout.map().getFormat()) {
       return Replies.error(
           Status.BAD_REQUEST, "this command is older than the cluster. Use the nodes' release");
+    }
+    boolean isOpen = head().getId() != request.getId() || head().getStage() == Stage.UPLOADING;
+    if (request.getOnlyCreates() && isOpen && objectExists.getAsBoolean()) {
+      if (head().getId() == request.getId()) {
+        discardUpload();
+      }
+      return replyWith(head().toBuilder().setMetState(true));
     }
     if (request.getNumber() == head().getNumber() + 1) {
       discardUpload();
@@ -83,6 +94,7 @@ record RestoreRows(Turn turn) {
               .setId(request.getId())
               .setPieces(request.getPieces())
               .setLastEvent(request.getLastEvent())
+              .setReplacedAtEvent(head().getReplacedAtEvent())
               .setStage(Stage.UPLOADING));
     }
     RestoreHead head = head();
@@ -157,7 +169,7 @@ record RestoreRows(Turn turn) {
   }
 
   /** Takes the next step of a restore that is decided. */
-  void copyOn() {
+  void copyOn(ObjectType type) {
     RestoreHead.Builder head = head().toBuilder().setStage(Stage.COPYING);
     int index = head.getCopied();
     RestorePiece piece =
@@ -170,7 +182,10 @@ record RestoreRows(Turn turn) {
       }
       // Every socket lacks the skipped number, however late it comes back, and is told to reload.
       // The backup is ahead of this cluster if that has been restored from an older one.
-      turn.deleteObjectAndSkipEventsThrough(Math.max(turn.lastEvent(), head.getLastEvent()) + 1);
+      head.setReplacedAtEvent(Math.max(turn.lastEvent(), head.getLastEvent()) + 1);
+      Map<ByteString, ByteString> left = type.rowsLeftByDeletion(turn);
+      turn.deleteObjectAndSkipEventsThrough(head.getReplacedAtEvent());
+      left.forEach(turn::put);
     }
     for (Entry row : piece.getRowsList()) {
       ByteString begun = piece.getContinuesValue() ? turn.get(row.getKey()) : null;

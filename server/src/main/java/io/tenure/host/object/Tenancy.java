@@ -100,6 +100,7 @@ public final class Tenancy implements TenancyView {
                 || declinesClaims.getAsBoolean();
     this.stream =
         new CommitStream(shared.context(), shared.asker().leaders(), shard, id, wantsNoMoreObjects);
+    stream.dateBy(shared.messaging().time::latest);
     this.shares =
         new HeldShares(
             shared.context(),

@@ -359,13 +359,15 @@ public sealed interface Work {
   record Restore() implements Work {
     @Override
     public Start prepare(Request request, Activation activation, Turn turn) {
-      if (request.type().isYjsRoom()) {
-        return Start.answer(Replies.error(Status.BAD_REQUEST, YjsCalls.CANNOT_BE_SET_BACK));
-      }
+
       var rows = new RestoreRows(turn);
       Context context = activation.tenancy.shared.context();
       Reply.Builder reply =
-          rows.serve(request.call.getArguments(), activation.tenancy, context.loop().wallMillis());
+          rows.serve(
+              request.call.getArguments(),
+              activation.tenancy,
+              context.loop().wallMillis(),
+              () -> activation.live().exists(turn));
       activation.live().isBeingRestored = rows.isDecided();
       return Start.answer(reply);
     }

@@ -21,6 +21,7 @@ public final class Messaging {
   public final EffectThreads effectThreads;
   public final ShardClocks shardClocks;
   public final AgeClock ageClock;
+  public final HeardTime time = new HeardTime();
 
   /** For the results of effects that wait for their hook. */
   public final Limiter effectResults;
@@ -77,7 +78,7 @@ public final class Messaging {
     this.objectBytes = memory.limitBytes();
     this.messagePayloads = new PayloadBudget(context.loop(), () -> objectBytes.getAsLong() / 4);
     this.effectPayloads = new PayloadBudget(context.loop(), () -> objectBytes.getAsLong() / 4);
-    this.router = router;
+    this.router = time.carriedBy(router);
     this.effectThreads = effectThreads;
     this.shardClocks = new ShardClocks(context.loop());
     this.ageClock = new AgeClock(context.loop());

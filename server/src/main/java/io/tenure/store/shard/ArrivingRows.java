@@ -80,7 +80,7 @@ record ArrivingRows(Table table, Ledger ledger) {
                 piece.getTransfer());
         case RowKey.SeriesRow(String object, int seriesBytes) -> {
           if (isArriving(object)) {
-            change(Arrays.copyOf(key, seriesBytes), row);
+            change(table, Arrays.copyOf(key, seriesBytes), row);
           }
         }
         case RowKey.Owned owned -> addKeyRow(owned.object(), row, lag);
@@ -147,7 +147,7 @@ record ArrivingRows(Table table, Ledger ledger) {
     return lease.getLeftByMove() != 0 ? lease.getLeftByMove() : lease.getMoves();
   }
 
-  private void change(byte[] series, RowChange row) {
+  static void change(Table table, byte[] series, RowChange row) {
     byte[] key = row.getKey().substring(series.length).toByteArray();
     if (row.getEnd().isEmpty()) {
       table.putIn(series, key, row.hasValue() ? row.getValue().toByteArray() : null);

@@ -107,6 +107,7 @@ final class BackupRequests {
       answer.setRefusal("this shard has begun to serve");
     } else {
       ledger.importer.add(command.getImportPage());
+      ledger.history.forgetCommand();
       answer.setImported(Imported.getDefaultInstance());
     }
     Address asker = Address.backupRelay(command.getHost());

@@ -351,13 +351,18 @@ final class KeyRecords {
       next.setNowMillis(Math.max(step.getNowMillis(), clock.getNowMillis()));
       next.setHorizonMillis(Math.max(step.getHorizonMillis(), clock.getHorizonMillis()));
     }
+    resume(next.build());
+  }
+
+  /** Takes the clock as it is, and drops what its horizon has passed. */
+  void resume(KeyClock next) {
     if (next.getHorizonMillis() > clock.getHorizonMillis()) {
       table.deleteRange(
           Rows.firstKeyResultAt(clock.getHorizonMillis()),
           Rows.firstKeyResultAt(next.getHorizonMillis()));
       hashed.forgetPeriodsBefore(next.getHorizonMillis());
     }
-    save(next);
+    save(next.toBuilder());
   }
 
   /**

@@ -9,6 +9,7 @@ import io.tenure.wire.Operations.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -21,6 +22,9 @@ final class Leases {
   private final OpenLeases open = new OpenLeases();
   private final List<OpenLease> ofSteps = new ArrayList<>();
 
+  /** Unless it is null, it is told of each {@link #put}. */
+  BiConsumer<String, Lease> recorder;
+
   Leases(Table table, LongSupplier cacheBytes) {
     this.table = table;
     this.cache = new LeaseCache(cacheBytes);
@@ -28,7 +32,12 @@ final class Leases {
 
   /** As the entry that is being applied has left it so far. */
   Lease of(String object) {
-    return loaded(open.named(object)).toMessage();
+    return open(object).toMessage();
+  }
+
+  /** The same. If it is changed, it must be marked so. */
+  OpenLease open(String object) {
+    return loaded(open.named(object));
   }
 
   /**
@@ -123,6 +132,9 @@ final class Leases {
     OpenLease held = open.named(object);
     held.load(lease);
     held.isChanged = true;
+    if (recorder != null) {
+      recorder.accept(object, lease);
+    }
   }
 
   /** To be called just before the table commits. */

@@ -38,6 +38,7 @@ final class Ledger {
   final ShardShares shares;
   final TransferRules transfers;
   final TappedTable tap;
+  final History history;
   private final Table table;
   final ServedDeadLetters servedDeadLetters;
   final Leases leases;
@@ -61,6 +62,7 @@ final class Ledger {
     this.moves = new MoveRules(table, this, leases, heirs);
     this.transfers = new TransferRules(table, this);
     this.servedDeadLetters = new ServedDeadLetters(table, this);
+    this.history = new History(table, this);
     alarms.hide(transfers::hiddenFromScan);
   }
 
@@ -115,6 +117,9 @@ final class Ledger {
             heirs.succeedTo(batch.getTenancy(), operation.getSucceedToShares());
         case KIND_NOT_SET -> throw new IllegalStateException("an operation of a later version");
       }
+    }
+    if (history.isKept()) {
+      history.add(batch, steps);
     }
     return Verdict.APPLIED;
   }
@@ -227,7 +232,7 @@ final class Ledger {
         : "nothing is written to an object that has left";
   }
 
-  private void write(OpenLease lease, Commit commit) {
+  void write(OpenLease lease, Commit commit) {
     lease.isChanged = true;
     lease.sequence = commit.sequence();
     contents.write(commit, lease);
@@ -248,6 +253,7 @@ final class Ledger {
 
   /** Ends a log entry, and makes what it did readable. */
   void commit(long index) {
+    history.endEntry();
     tenancies.stage();
     heirs.stage();
     leases.stage();

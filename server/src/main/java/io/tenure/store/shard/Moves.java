@@ -87,6 +87,7 @@ final class Moves {
     this.isHeldForBackup = isHeldForBackup;
     this.audit = new HomeAudit(parts, this, batcher);
     this.peers = new PeerClient(parts, groups, () -> !isHeldForBackup.getAsBoolean());
+    peers.time = ledger.history::time;
   }
 
   static boolean includes(Question question) {
@@ -218,7 +219,10 @@ final class Moves {
     if (lease.hasFollowing()) {
       status.setFollowing(lease.getFollowing());
     }
-    leadership.answer(asker, question.getId(), Answer.newBuilder().setMoveStatus(status));
+    leadership.answer(
+        asker,
+        question.getId(),
+        Answer.newBuilder().setMoveStatus(status).setTime(ledger.history.time()));
   }
 
   /** To be called on every replica, once the table has committed an entry. */

@@ -96,13 +96,15 @@ public final class ObjectImporter {
 
   void add(ExportPage page) {
     keys.adoptClock(Records.parse(KeyClock.parser(), page.getKeyClock()));
-    for (ObjectPiece piece : page.getPiecesList()) {
-      if (piece.hasLease()) {
-        addLease(piece.getObject(), Records.parse(Lease.parser(), piece.getLease()));
-      }
-      addRows(piece.getRowsList());
-      keys.adoptMarks(piece.getObject(), piece.getKeyHashes());
+    page.getPiecesList().forEach(this::add);
+  }
+
+  void add(ObjectPiece piece) {
+    if (piece.hasLease()) {
+      addLease(piece.getObject(), Records.parse(Lease.parser(), piece.getLease()));
     }
+    addRows(piece.getRowsList());
+    keys.adoptMarks(piece.getObject(), piece.getKeyHashes());
   }
 
   void addRows(List<ObjectPiece.Row> rows) {

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -52,6 +53,9 @@ final class PeerClient {
 
   private long nextId;
 
+  /** The shard's logical time, which its questions carry. */
+  LongSupplier time = () -> 0;
+
   PeerClient(Machine.Parts parts, GroupLocator groups, BooleanSupplier maySend) {
     this.parts = parts;
     this.groups = groups;
@@ -92,7 +96,7 @@ final class PeerClient {
     asked.group = group;
     if (!question.hasConfirmMap()) {
       // The directory has no use for it, and is asked about every new name.
-      question.setDeploymentMark(DeploymentMark.storedIn(parts.table()));
+      question.setDeploymentMark(DeploymentMark.storedIn(parts.table())).setTime(time.getAsLong());
     }
     asked.question = question.setId(++nextId).build();
     asked.accept = accept;

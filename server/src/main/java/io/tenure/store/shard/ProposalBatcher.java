@@ -6,12 +6,14 @@ import io.tenure.loop.Beat;
 import io.tenure.loop.Loop;
 import io.tenure.wire.Batch;
 import io.tenure.wire.Command;
+import io.tenure.wire.HistoryStamp;
 import io.tenure.wire.ShardEntry;
 import io.tenure.wire.TrialLease;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 
 /**
  * Gathers a leader's commands into log entries. It knows which batches are on their way through the
@@ -50,6 +52,9 @@ final class ProposalBatcher {
   private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
   private CommitLatency latency = new CommitLatency();
   private int nextBytes;
+
+  /** Null unless the shard has an archive. */
+  Supplier<HistoryStamp> stamps;
 
   ProposalBatcher(Log log, Loop loop, Leadership leadership) {
     this.log = log;
@@ -172,6 +177,9 @@ final class ProposalBatcher {
     long nowNanos = loop.nanoTime();
     entryPace.proposed(nowNanos);
     latency.proposed(next.getNumber(), nowNanos);
+    if (stamps != null) {
+      next.setHistory(stamps.get());
+    }
     log.propose(next.setTerm(leadership.term()).build());
     next.clearCommands().clearTrialLeases().setNumber(next.getNumber() + 1);
     nextBytes = 0;

@@ -53,9 +53,12 @@ sealed interface RowKey {
     RowKey found =
         switch (key.length == 0 ? 0 : key[0]) {
           case 'c' ->
-              Arrays.equals(key, Rows.keyPeriods()) || Arrays.equals(key, Rows.deploymentMark())
+              Arrays.equals(key, Rows.keyPeriods())
+                      || Arrays.equals(key, Rows.deploymentMark())
+                      || Arrays.equals(key, Rows.history())
                   ? new ShardRow()
                   : null;
+          case Rows.HISTORY -> new ShardRow();
           case 'l' -> lease(key);
           case 'o' -> series(key);
           case 'k' -> keyMark(key);

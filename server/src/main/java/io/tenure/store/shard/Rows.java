@@ -19,6 +19,9 @@ final class Rows {
   static final char SERIES = 'o';
   static final char KEY_RESULT = 'r';
 
+  /** The changes that wait for the archive. They stay with the shard. */
+  static final char HISTORY = 'h';
+
   /** What a result's row keeps of a UUIDv7 after its time. */
   static final int SHORTENED_KEY_BYTES = 10;
 
@@ -56,6 +59,21 @@ final class Rows {
   /** The record of {@link TransferRules}. */
   static byte[] transferState() {
     return new byte[] {'c', 't'};
+  }
+
+  /** The record of the {@link History}. */
+  static byte[] history() {
+    return new byte[] {'c', 'h'};
+  }
+
+  /** A {@code HistoryRow}. In a series, these would fill the table's buffers far sooner. */
+  static byte[] historyHead(long number) {
+    return ByteBuffer.allocate(1 + Long.BYTES).put((byte) HISTORY).putLong(number).array();
+  }
+
+  /** The operations that go with it, if it is a batch's. */
+  static byte[] historyBatch(long number) {
+    return Table.keyAfter(historyHead(number));
   }
 
   /** A series, by time and then by object. */

@@ -72,6 +72,9 @@ public final class Shard implements Machine {
   private final DeploymentMark mark;
   private long lastTickNanos;
 
+  /** Null unless this node has an archive for the shard. */
+  private ArchiveDuties archive;
+
   /** A shard that is home to every name, wakes no objects for their alarms, and moves none. */
   public Shard(Parts parts, Duration keyWindow, LongSupplier leaseCacheBytes) {
     this(parts, keyWindow, leaseCacheBytes, (_, _) -> Optional.empty(), GroupLocator.NONE);
@@ -138,6 +141,12 @@ public final class Shard implements Machine {
     return this;
   }
 
+  /** While this replica leads, the shard keeps its history. To be called before any entry. */
+  public Shard archivingTo(HistorySink sink) {
+    archive = new ArchiveDuties(parts, ledger, batcher, sink);
+    return this;
+  }
+
   /** The second copies that this replica keeps. Any thread may ask. */
   public Stream<String> secondCopies() {
     return ledger.secondCopies.objects().filter(object -> !ledger.shares.isGone(object));
@@ -149,6 +158,9 @@ public final class Shard implements Machine {
 
   @Override
   public void receive(Address from, Message message) {
+    if (archive != null) {
+      archive.hear(message);
+    }
     switch (message) {
       case Batch batch -> submit(from, batch);
       case Question question when !Lengths.fits(question.getObject()) -> {}
@@ -247,7 +259,8 @@ public final class Shard implements Machine {
         .setShard(parts.group())
         .setTenancy(batch.getTenancy())
         .setNumber(batch.getNumber())
-        .setVerdict(verdict);
+        .setVerdict(verdict)
+        .setTime(ledger.history.time());
   }
 
   /** A host may neither write under another's tenancy nor end it. */
@@ -346,8 +359,13 @@ public final class Shard implements Machine {
     boolean mayHaveEnded = false;
     ledger.keys.useFormat(entry.getFormat());
     ledger.moves.useFormat(entry.getFormat());
+    ledger.history.beginEntry(entry);
     for (Command command : entry.getCommandsList()) {
       String host = command.getHost();
+      boolean isRecorded = ledger.history.isKept() && !command.hasBatch();
+      if (isRecorded) {
+        ledger.history.beginCommand();
+      }
       switch (command.getKindCase()) {
         case BATCH -> {
           Batch batch = OldCommits.upgraded(command.getBatch());
@@ -384,7 +402,11 @@ public final class Shard implements Machine {
         case MOVE -> ledger.moves.apply(command.getMove());
         case TRANSFER -> ledger.transfers.apply(parts.group(), command.getTransfer());
         case SNAPSHOT -> backups.applyOrder(command.getSnapshot());
+        case ARCHIVED -> ledger.history.archived(command.getArchived());
         case KIND_NOT_SET -> throw new IllegalStateException("a command of a later version");
+      }
+      if (isRecorded) {
+        ledger.history.endCommand();
       }
     }
     ledger.commit(index);
@@ -471,6 +493,9 @@ public final class Shard implements Machine {
     homes.leaderChanged();
     held.leaderChanged();
     survey.leaderChanged();
+    if (archive != null) {
+      archive.leaderChanged(leadership.leads());
+    }
     if (leadership.leads()) {
       expiry.startGraceForLiving(ledger.tenancies.alive(), loop.nanoTime());
       ledger.tenancies.alive().forEach(tenancy -> leadership.tell(Address.host(tenancy.getHost())));
@@ -500,7 +525,12 @@ public final class Shard implements Machine {
       moves.tick();
       homes.tick();
       transfers.tick();
-      survey.tick(backups.holdsSnapshot());
+      if (archive != null) {
+        archive.tick();
+      }
+      // A shard that retired would take its last changes with it.
+      survey.tick(
+          backups.holdsSnapshot() || (ledger.history.hasWaiting() && ledger.shares.keepsNone()));
     }
   }
 

@@ -48,6 +48,10 @@ final class ShardShares {
     return present.forwards[Shares.of(object)];
   }
 
+  boolean keepsNone() {
+    return ShareTables.kept(table()).isEmpty();
+  }
+
   boolean isGone(String object) {
     return forwardOf(object) != 0;
   }

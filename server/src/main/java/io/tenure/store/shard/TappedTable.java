@@ -30,6 +30,9 @@ final class TappedTable implements Table {
   /** An entry writes its leases last, but a lease has to be reported before its object's rows. */
   private final List<Runnable> afterLeases = new ArrayList<>();
 
+  /** Unless it is null, it is told at once of every change to any object's rows. */
+  BiConsumer<String, RowChange> recorder;
+
   TappedTable(Table table) {
     this.table = table;
   }
@@ -47,8 +50,11 @@ final class TappedTable implements Table {
   private void report(byte[] series, byte[] key, byte[] value, byte[] end) {
     ByteString prefix = ByteString.copyFrom(series);
     ByteString whole = prefix.concat(ByteString.copyFrom(key));
-    if (!(RowKey.of(whole.toByteArray()) instanceof RowKey.Owned row)
-        || !shares.get(Shares.of(row.object()))) {
+    if (!(RowKey.of(whole.toByteArray()) instanceof RowKey.Owned row)) {
+      return;
+    }
+    boolean isListenedTo = listener != null && shares.get(Shares.of(row.object()));
+    if (!isListenedTo && recorder == null) {
       return;
     }
     RowChange.Builder change = RowChange.newBuilder().setKey(whole);
@@ -57,9 +63,12 @@ final class TappedTable implements Table {
     } else if (end != null) {
       change.setEnd(prefix.concat(ByteString.copyFrom(end)));
     }
-    if (row instanceof RowKey.LeaseRow) {
+    if (recorder != null) {
+      recorder.accept(row.object(), change.build());
+    }
+    if (isListenedTo && row instanceof RowKey.LeaseRow) {
       listener.accept(row, change.build());
-    } else {
+    } else if (isListenedTo) {
       afterLeases.add(() -> listener.accept(row, change.build()));
     }
   }
@@ -82,7 +91,7 @@ final class TappedTable implements Table {
   }
 
   private void report(Row row) {
-    if (listener != null) {
+    if (listener != null || recorder != null) {
       report(row.copyOfKey(), ALONE, row.copyOfValue(), null);
     }
   }
@@ -90,18 +99,22 @@ final class TappedTable implements Table {
   @Override
   public void deleteRangeIn(byte[] series, byte[] from, byte[] to) {
     table.deleteRangeIn(series, from, to);
-    if (listener != null) {
+    if (listener != null || recorder != null) {
       report(series, from, null, to);
     }
   }
 
   /**
-   * This is not reported. It expires results, which the target does by itself, or erases an object
-   * that has moved, and no move runs in a share that is being copied.
+   * The listener is not told of this. It expires results, which the target does by itself, or
+   * erases an object that has moved, and no move runs in a share that is being copied.
    */
   @Override
   public void deleteRange(byte[] from, byte[] to) {
     table.deleteRange(from, to);
+    if (recorder != null && RowKey.of(from) instanceof RowKey.KeyMarkRow(String object)) {
+      RowChange.Builder marks = RowChange.newBuilder().setKey(ByteString.copyFrom(from));
+      recorder.accept(object, marks.setEnd(ByteString.copyFrom(to)).build());
+    }
   }
 
   @Override

@@ -85,7 +85,7 @@ final class Transfers {
       leadership.decline(asker, question);
     } else {
       Answer.Builder answer = Answer.newBuilder().setArrivalStatus(rules.statusOf(transfer));
-      leadership.answer(asker, question.getId(), answer);
+      leadership.answer(asker, question.getId(), answer.setTime(moves.ledger.history.time()));
     }
   }
 

@@ -1,0 +1,296 @@
+package io.tenure.backup;
+
+import io.tenure.admin.RestoreClient;
+import io.tenure.backup.archive.Archive;
+import io.tenure.backup.archive.Moment;
+import io.tenure.backup.archive.Times;
+import io.tenure.backup.storage.BackupStorage;
+import io.tenure.wire.Lease;
+import io.tenure.wire.ObjectNames;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import picocli.CommandLine.Option;
+
+/** The part of {@code ./tenure restore} that sets objects of a live cluster back. */
+final class ObjectsCommand {
+  /** The archive is at most so far behind, as long as all is well. */
+  private static final Duration USUAL_LAG = Duration.ofSeconds(2);
+
+  // Repairs objects without a second cluster. Off because it discards their later writes. Give it
+  // after a bug has damaged them. See journal/repairing-one-object.md.
+  @Option(
+      names = "--object",
+      paramLabel = "TYPE/NAME",
+      description =
+          "Replaces only this object's state, in a live cluster. It may be repeated. --url must be an edge's.")
+  private Set<String> objects = new LinkedHashSet<>();
+
+  @Option(
+      names = "--objects-from",
+      paramLabel = "FILE",
+      description = "The same for each TYPE/NAME in this file, one to a line.")
+  private Path list;
+
+  @Option(
+      names = "--type",
+      paramLabel = "TYPE",
+      description =
+          "With --at: the same for all objects of this type that have changed since. Newer ones are deleted.")
+  private String type;
+
+  @Option(
+      names = "--as",
+      paramLabel = "TYPE/NAME",
+      description =
+          "With one --object: leaves that as it is, and gives its past state to this new object.")
+  private String copy;
+
+  // It has no default, because ringing an alarm again may charge twice, and dropping it may stop a
+  // tick for good. Give it when the command asks. See journal/repairing-one-object.md.
+  @Option(
+      names = "--due-alarms",
+      paramLabel = "ring|drop",
+      description = "With --object: what becomes of its alarms whose time has passed since.")
+  private ObjectRestorer.DueAlarms dueAlarms;
+
+  // Takes an object from a history that this cluster has not been through. Off because a call or
+  // message that is in that state would apply again. Give it once no client repeats such calls. See
+  // journal/bugs/object-from-a-later-backup-applies-a-key-twice.md.
+  @Option(
+      names = "--forget-keys",
+      description =
+          "With --object: accepts a backup whose idempotency keys and messages this cluster does not know. Their repeats apply again.")
+  private boolean forgetsKeys;
+
+  boolean isGiven() {
+    return !objects.isEmpty() || list != null || type != null;
+  }
+
+  /** What is wrong with the options, if anything is. */
+  Optional<String> mistake(boolean hasMoment) {
+    String mistake = null;
+    if (forgetsKeys && !isGiven()) {
+      mistake = "--forget-keys goes only with --object.";
+    } else if (dueAlarms != null && !isGiven()) {
+      mistake = "--due-alarms goes only with --object.";
+    } else if (!Stream.concat(objects.stream(), Stream.ofNullable(copy))
+        .allMatch(ObjectsCommand::isName)) {
+      mistake = "Name the object as TYPE/NAME.";
+    } else if (type != null && (!hasMoment || !objects.isEmpty() || list != null)) {
+      mistake = "--type needs --at, and goes neither with --object nor with --objects-from.";
+    } else if (type != null && !type.matches("[^/.][^/]*")) {
+      mistake = "--type takes the name of a type.";
+    } else if (copy != null && (objects.size() != 1 || list != null)) {
+      mistake = "--as goes with exactly one --object.";
+    } else if (copy != null
+        && (objects.contains(copy) || !typeOf(copy).equals(typeOf(objects.iterator().next())))) {
+      mistake = "--as takes another name of the same type.";
+    }
+    return Optional.ofNullable(mistake);
+  }
+
+  private static boolean isName(String object) {
+    return object.matches("(?s)[^/]+/.+");
+  }
+
+  private static String typeOf(String object) {
+    return ObjectNames.typeOf(object);
+  }
+
+  void restoreFrom(BackupReader backup, ClusterOptions options)
+      throws BackupException, IOException, InterruptedException {
+    readList();
+    try (var scratch = new Scratch()) {
+      StateTable states = StateTable.of(backup, Selection.of(objects), scratch);
+      System.out.println("The backup is sound: " + backup.manifest().summary() + ".");
+      var restorer = new ObjectRestorer(states, dueAlarms, forgetsKeys, scratch);
+      var live = new LiveRestore(restorer, options.connectToEdges(), System.out::println);
+      try {
+        List<String> stateless = statelessAmong(objects, restorer);
+        if (!stateless.isEmpty()) {
+          throw new BackupException(
+              "%s has no state in this backup, so nothing was changed"
+                  .formatted(LiveRestore.some(stateless)));
+        }
+        run(live);
+      } finally {
+        tellWhatIsLeft(live);
+      }
+    }
+  }
+
+  void restoreFrom(BackupStorage place, MomentOptions when, ClusterOptions options)
+      throws BackupException, IOException, InterruptedException {
+    readList();
+    RestoreClient edges = options.connectToEdges();
+    String cluster = ClusterOptions.idOf(edges);
+    Archive archive = when.archiveIn(place, Optional.of(cluster));
+    Moment moment = when.momentIn(archive);
+    Optional<Archive> own =
+        Archive.clustersIn(place).contains(cluster)
+            ? Optional.of(Archive.of(place, cluster))
+            : Optional.empty();
+    try (var scratch = new Scratch()) {
+      Selection wanted = type != null ? Selection.ofType(Optional.of(type)) : Selection.of(objects);
+      StateTable states = StateTable.of(moment, wanted, scratch);
+      var restorer = new ObjectRestorer(states, dueAlarms, forgetsKeys, scratch);
+      if (type != null) {
+        addChanged(states, presentOf(own, wanted, scratch));
+      }
+      List<String> stateless = statelessAmong(objects, restorer);
+      if (copy != null && !stateless.isEmpty()) {
+        throw new BackupException(
+            "%s had no state at %s, so nothing was changed"
+                .formatted(LiveRestore.some(stateless), Times.instant(moment.time())));
+      } else if (type == null) {
+        requireKnown(stateless, states, own, scratch);
+      } else {
+        System.out.printf(
+            "%d objects of the type have changed since then, and %d of those had no state.%n",
+            objects.size(), stateless.size());
+      }
+      runAndTellUndo(new LiveRestore(restorer, edges, System.out::println), own);
+    }
+  }
+
+  private void runAndTellUndo(LiveRestore live, Optional<Archive> own)
+      throws BackupException, IOException, InterruptedException {
+    Undo undo = null;
+    if (copy == null && own.isPresent()) {
+      undo = new Undo(own.get());
+    } else if (copy == null) {
+      System.out.println(
+          "This cluster keeps no history in this place, so no moment there undoes this.");
+    }
+    try {
+      run(live);
+    } finally {
+      tellWhatIsLeft(live);
+      if (undo != null && !live.done().isEmpty()) {
+        undo.describe(live.done(), live.id).forEach(System.out::println);
+      }
+    }
+  }
+
+  private void run(LiveRestore live) throws BackupException, IOException, InterruptedException {
+    if (copy != null) {
+      live.copy(objects.iterator().next(), copy);
+    } else {
+      live.restore(List.copyOf(objects));
+    }
+  }
+
+  private void tellWhatIsLeft(LiveRestore live) {
+    List<String> left = objects.stream().filter(it -> !live.done().contains(it)).toList();
+    if (!left.isEmpty() && objects.size() > 1) {
+      System.err.println("tenure restore: still to be restored: " + LiveRestore.some(left));
+    }
+  }
+
+  private void readList() throws BackupException {
+    if (list == null) {
+      return;
+    }
+    List<String> lines;
+    try {
+      lines = Files.readAllLines(list);
+    } catch (IOException e) {
+      throw new BackupException("cannot read %s: %s".formatted(list, e));
+    }
+    for (int i = 0; i < lines.size(); i++) {
+      if (isName(lines.get(i))) {
+        objects.add(lines.get(i));
+      } else if (!lines.get(i).isBlank()) {
+        throw new BackupException("line %d of %s is not TYPE/NAME".formatted(i + 1, list));
+      }
+    }
+    if (objects.isEmpty()) {
+      throw new BackupException(list + " names no object");
+    }
+  }
+
+  /** It checks the alarms of all objects too, before any is changed. */
+  private List<String> statelessAmong(Set<String> some, ObjectRestorer restorer)
+      throws BackupException, IOException {
+    List<String> stateless = new ArrayList<>();
+    for (String object : some) {
+      if (!restorer.check(object, copy != null)) {
+        stateless.add(object);
+      }
+    }
+    return stateless;
+  }
+
+  /**
+   * An object that had no state is deleted. That must not happen to one whose history lies
+   * elsewhere, and a misspelt name must not pass for a success.
+   */
+  private static void requireKnown(
+      List<String> stateless, StateTable then, Optional<Archive> own, Scratch scratch)
+      throws BackupException, IOException, InterruptedException {
+    Set<String> unborn = new LinkedHashSet<>();
+    for (String object : stateless) {
+      if (then.object(object).lease().getSequence() == 0) {
+        unborn.add(object);
+      }
+    }
+    if (!unborn.isEmpty()) {
+      StateTable now = presentOf(own, Selection.of(unborn), scratch);
+      for (String object : unborn) {
+        if (now.object(object).lease().getSequence() == 0) {
+          throw new BackupException(
+              "the archive has no history of %s, so nothing was changed"
+                  .formatted(LiveRestore.printable(object)));
+        }
+      }
+    }
+  }
+
+  /** The objects as they are at about the time of this call. */
+  private static StateTable presentOf(Optional<Archive> own, Selection wanted, Scratch scratch)
+      throws BackupException, IOException, InterruptedException {
+    Archive archive =
+        own.orElseThrow(
+            () ->
+                new BackupException(
+                    "this cluster keeps no history in this place, so its newer objects are unknown."
+                        + " Name only objects that had state"));
+    // By this machine's clock alone, a slow one would miss the latest changes.
+    long soon = Math.max(Times.now(), archive.end() + USUAL_LAG.toNanos());
+    return StateTable.of(new Moment(archive, soon), wanted, scratch);
+  }
+
+  private void addChanged(StateTable then, StateTable now)
+      throws BackupException, IOException, InterruptedException {
+    boolean isOneHistory = then.manifest().isContinuedBy(now.manifest());
+    boolean[] isAny = {false};
+    StateTable.Visitor addIfChanged =
+        some -> {
+          isAny[0] = true;
+          for (String object : some) {
+            Lease before = then.object(object).lease();
+            Lease after = now.object(object).lease();
+            boolean isSame =
+                isOneHistory
+                    && before.getSequence() == after.getSequence()
+                    && after.getPreparedSequence() == 0;
+            if (!isSame) {
+              objects.add(object);
+            }
+          }
+        };
+    then.forEachObject(addIfChanged);
+    now.forEachObject(addIfChanged);
+    if (!isAny[0]) {
+      throw new BackupException("the archive has no object of the type " + type);
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package io.tenure.backup;
+
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The objects that a command is about.
+ *
+ * @param names as "type/name". Empty if they are not named one by one
+ * @param prefix with which all of them begin
+ * @param needsKeys whether their idempotency keys are wanted too
+ */
+public record Selection(Optional<Set<String>> names, String prefix, boolean needsKeys) {
+  /** All that a whole cluster needs. */
+  public static final Selection EVERYTHING = new Selection(Optional.empty(), "", true);
+
+  public static final Selection NOTHING = of(Set.of());
+
+  public static Selection of(Set<String> objects) {
+    return new Selection(Optional.of(objects), "", false);
+  }
+
+  /** Without a type, all objects but Tenure's own, whose types begin with a dot. */
+  public static Selection ofType(Optional<String> type) {
+    return new Selection(Optional.empty(), type.map(it -> it + "/").orElse(""), false);
+  }
+
+  public boolean includes(String object) {
+    if (names.isPresent()) {
+      return names.get().contains(object);
+    }
+    return object.startsWith(prefix) && (needsKeys || !object.startsWith("."));
+  }
+}

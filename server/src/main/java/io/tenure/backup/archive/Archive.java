@@ -1,0 +1,102 @@
+package io.tenure.backup.archive;
+
+import io.tenure.backup.BackupException;
+import io.tenure.backup.Parallel;
+import io.tenure.backup.storage.BackupStorage;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * One cluster's history. It lies in a folder that has the cluster's id for its name, so a cluster
+ * that replaces a lost one can be given the same place.
+ */
+public final class Archive {
+  private static final Pattern CLUSTER = Pattern.compile("([0-9a-f-]{36})/.*");
+
+  /** It sorts just after the slash, and so after all of a folder's files. */
+  private static final char AFTER_FOLDER = '0';
+
+  final BackupStorage storage;
+  private final String cluster;
+
+  private Archive(BackupStorage place, String cluster) {
+    this.storage = place.within(cluster + "/");
+    this.cluster = cluster;
+  }
+
+  /** It may have no files yet. */
+  public static Archive of(BackupStorage place, String cluster) {
+    return new Archive(place, cluster);
+  }
+
+  /** The clusters that have their history in this place. */
+  public static List<String> clustersIn(BackupStorage place) throws IOException {
+    List<String> clusters = new ArrayList<>();
+    List<BackupStorage.Listed> next = place.list("", "", 1);
+    while (!next.isEmpty()) {
+      String name = next.getFirst().name();
+      Matcher folder = CLUSTER.matcher(name);
+      if (folder.matches() && !place.list(folder.group(1) + "/" + Roster.FOLDER, "", 1).isEmpty()) {
+        clusters.add(folder.group(1));
+      }
+      int slash = name.indexOf('/');
+      next = place.list("", slash < 0 ? name : name.substring(0, slash) + AFTER_FOLDER, 1);
+    }
+    return clusters;
+  }
+
+  /**
+   * @param named the cluster that the operator has asked for
+   * @param live the one to prefer if the place has several
+   */
+  public static Archive in(BackupStorage place, Optional<String> named, Optional<String> live)
+      throws BackupException, IOException {
+    List<String> clusters = clustersIn(place);
+    Optional<String> chosen = named.or(() -> live.filter(clusters::contains));
+    if (clusters.isEmpty()) {
+      throw new BackupException("there is no archive here. Give the place that --archive names");
+    } else if (chosen.isPresent() ? !clusters.contains(chosen.get()) : clusters.size() > 1) {
+      throw new BackupException(
+          "this place has the history of %s. Name one of those with --of-cluster"
+              .formatted(String.join(" and ", clusters)));
+    }
+    return new Archive(place, chosen.orElse(clusters.getFirst()));
+  }
+
+  public String cluster() {
+    return cluster;
+  }
+
+  Roster roster() throws IOException {
+    return Roster.in(storage);
+  }
+
+  ShardFiles shard(int id) {
+    return new ShardFiles(storage, id);
+  }
+
+  /** The time up to which all shards have delivered their changes. */
+  public long end() throws BackupException, IOException, InterruptedException {
+    Roster roster = roster();
+    List<Integer> living =
+        roster.shards().stream().filter(it -> !roster.retired().containsKey(it)).toList();
+    return Parallel.map(living, Moment.SHARDS_AT_ONCE, it -> endOf(shard(it))).stream()
+        .min(Long::compare)
+        .orElseThrow(() -> BackupException.outsideHistory("the archive is still empty"));
+  }
+
+  private static long endOf(ShardFiles files) throws BackupException, IOException {
+    List<Base> bases = files.bases();
+    if (bases.isEmpty()) {
+      throw BackupException.outsideHistory(
+          "the archive has no base of shard %d yet".formatted(files.shard));
+    }
+    Base newest = bases.getLast();
+    return files.chain(OptionalLong.of(newest.term()), newest.time(), Long.MAX_VALUE).end();
+  }
+}

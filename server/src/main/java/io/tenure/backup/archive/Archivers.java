@@ -1,0 +1,137 @@
+package io.tenure.backup.archive;
+
+import io.tenure.backup.archive.BaseKeeper.Gap;
+import io.tenure.cluster.Layout;
+import io.tenure.store.shard.HistorySink;
+import io.tenure.store.shard.HistorySource;
+import io.tenure.wire.HistoryState;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Runs an {@link Archiver} for each shard that a store leads, and says how they are doing. */
+public final class Archivers implements HistorySink {
+  private static final Duration PROMISED_LAG = Duration.ofSeconds(10);
+  private static final Duration GAP_IS_TOLD_FOR = Duration.ofDays(1);
+  private static final int LONGEST_REASON = 300;
+
+  private final ArchiveSettings settings;
+  private final Supplier<Layout> layout;
+  private final Map<Integer, Archiver> byShard = new ConcurrentHashMap<>();
+  private final LongAdder writtenBytes = new LongAdder();
+
+  public Archivers(ArchiveSettings settings, Supplier<Layout> layout) {
+    this.settings = settings;
+    this.layout = layout;
+  }
+
+  @Override
+  public long wallNanos() {
+    return Times.now();
+  }
+
+  @Override
+  public long mostBytes() {
+    return settings.mostWaitingBytes();
+  }
+
+  @Override
+  public void leads(HistorySource source) {
+    Archiver running = byShard.get(source.shard());
+    if (running != null && running.source.equals(source) && !running.hasEnded()) {
+      running.heard();
+    } else {
+      var archiver = new Archiver(source, settings, layout, writtenBytes);
+      byShard.put(source.shard(), archiver);
+      archiver.start();
+    }
+  }
+
+  private Stream<Archiver> running() {
+    byShard.values().removeIf(Archiver::hasEnded);
+    return byShard.values().stream()
+        .filter(Archiver::isReady)
+        .sorted(Comparator.comparingInt(it -> it.source.shard()));
+  }
+
+  public double longestLagSeconds() {
+    return running().mapToLong(it -> it.logWriter.lag().toMillis()).max().orElse(0) / 1000.0;
+  }
+
+  /** Of the fullest shard, from 0 to about 1. */
+  public double waitingShare() {
+    return running().mapToLong(Archivers::waitingBytes).max().orElse(0) / (double) mostBytes();
+  }
+
+  public long shardsInGap() {
+    return running().filter(it -> gapOf(it).filter(gap -> gap.to() == 0).isPresent()).count();
+  }
+
+  public long writtenBytes() {
+    return writtenBytes.sum();
+  }
+
+  private static long waitingBytes(Archiver archiver) {
+    HistoryState state = archiver.source.latest();
+    return state.getLast().getBytes() - state.getArchived().getBytes();
+  }
+
+  private static Optional<Gap> gapOf(Archiver archiver) {
+    long fullSince = archiver.source.latest().getFullSince();
+    return fullSince != 0 ? Optional.of(new Gap(fullSince, 0)) : archiver.baseKeeper.latestGap();
+  }
+
+  /** In whole sentences, with at most one for each shard. */
+  public List<String> troubles() {
+    return running().flatMap(it -> troubleOf(it).stream()).toList();
+  }
+
+  private Optional<String> troubleOf(Archiver archiver) {
+    String start = "The archive of shard " + archiver.source.shard();
+    String reason =
+        archiver
+            .failure()
+            .map(it -> it.replaceAll("\\p{Cntrl}", " "))
+            .map(
+                it ->
+                    " The last failure: %s."
+                        .formatted(it.substring(0, Math.min(it.length(), LONGEST_REASON))))
+            .orElse("");
+    Optional<Gap> gap = gapOf(archiver);
+    Duration lag = archiver.logWriter.lag();
+    if (gap.isPresent() && gap.get().to() == 0) {
+      return Optional.of(
+          "%s has a gap since %s. No later moment can be restored until it has a new base, which is written as soon as its place allows.%s"
+              .formatted(start, Times.instant(gap.get().from()), reason));
+    } else if (lag.compareTo(PROMISED_LAG) > 0) {
+      return Optional.of(
+          "%s is %d s behind. Its stores keep %.1f MiB of changes for it, and drop those beyond %.1f MiB.%s"
+              .formatted(
+                  start, lag.toSeconds(), mib(waitingBytes(archiver)), mib(mostBytes()), reason));
+    } else if (archiver.baseKeeper.timeWithoutBase().compareTo(PROMISED_LAG) > 0) {
+      return Optional.of(
+          "%s has no base yet, so no moment can be restored.%s".formatted(start, reason));
+    } else if (archiver.hasFailedFor(PROMISED_LAG)) {
+      return Optional.of("%s cannot be given a new base, or be pruned.%s".formatted(start, reason));
+    } else if (archiver.logWriter.ahead().compareTo(PROMISED_LAG) > 0) {
+      return Optional.of(
+          "%s dates changes %d s late, since some clocks are or were so far ahead."
+              .formatted(start, archiver.logWriter.ahead().toSeconds()));
+    }
+    return gap.filter(it -> Times.now() - it.to() < GAP_IS_TOLD_FOR.toNanos())
+        .map(
+            it ->
+                "%s has a gap from %s to %s, in which no moment can be restored."
+                    .formatted(start, Times.instant(it.from()), Times.instant(it.to())));
+  }
+
+  private static double mib(long bytes) {
+    return bytes / (double) (1 << 20);
+  }
+}

@@ -1,0 +1,166 @@
+package io.tenure.backup.archive;
+
+import io.tenure.backup.BackupException;
+import io.tenure.backup.archive.Archiver.NoAnswer;
+import io.tenure.backup.storage.BackupStorage;
+import io.tenure.store.shard.HistorySource;
+import io.tenure.store.shard.HistorySource.Present;
+import io.tenure.store.shard.HistorySource.Slice;
+import io.tenure.wire.Change;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Group;
+import io.tenure.wire.HistoryPosition;
+import io.tenure.wire.HistoryState;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+
+/**
+ * Delivers a shard's changes to the archive, and then lets the shard drop them.
+ *
+ * <p>A quiet shard would leave a tiny file every few seconds. So while the newest file is small,
+ * the next one repeats it and takes its place. That also shows how far an idle shard has got.
+ */
+final class LogWriter {
+  private static final Duration INTERVAL = Duration.ofSeconds(2);
+
+  // Both are before compression.
+  private static final int FILE_BYTES = 4 << 20;
+  private static final int MOST_REPEATED_BYTES = 128 << 10;
+
+  /** The archive has all that the shard has kept from one time up to a position. */
+  record Delivered(long since, long term, HistoryPosition end) {}
+
+  private final Archiver archiver;
+  private final HistorySource source;
+
+  /** The newest file, if the next is to repeat it. */
+  private Segment open;
+
+  private List<Change> openChanges = List.of();
+
+  /** Each stays for one more round, so that a reader who is listing the files sees one of them. */
+  private final Queue<Segment> replaced = new ArrayDeque<>();
+
+  private Roster roster;
+  private long rosterVersion;
+  private long dueNanos = System.nanoTime();
+  private volatile Delivered delivered;
+  private volatile long caughtUpNanos = System.nanoTime();
+  private volatile long aheadNanos;
+  private volatile long cutAfter;
+  private volatile boolean doubtsRoster;
+
+  LogWriter(Archiver archiver) {
+    this.archiver = archiver;
+    this.source = archiver.source;
+  }
+
+  /** Empty until it has delivered anything. */
+  Optional<Delivered> delivered() {
+    return Optional.ofNullable(delivered);
+  }
+
+  /** For how long the oldest change that the archive lacks may have waited for this leader. */
+  Duration lag() {
+    return Duration.ofNanos(System.nanoTime() - caughtUpNanos);
+  }
+
+  Duration ahead() {
+    return Duration.ofNanos(aheadNanos);
+  }
+
+  /** No file that begins before this time is repeated any more, so that it can be pruned. */
+  void cutAfter(long time) {
+    cutAfter = Math.max(cutAfter, time);
+  }
+
+  /** The roster is read again, in case somebody has emptied the place. */
+  void doubtRoster() {
+    doubtsRoster = true;
+  }
+
+  void deliverIfDue() throws NoAnswer, BackupException, IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    HistoryState known = source.latest();
+    if (startNanos - dueNanos < 0
+        && !source.isAwaited()
+        && known.getLast().getBytes() - positionIn(known).getBytes() < FILE_BYTES) {
+      return;
+    }
+    Present present = archiver.await(source.confirm());
+    HistoryState state = present.state();
+    aheadNanos = present.aheadNanos();
+    noteShards(state);
+    HistoryPosition position = positionIn(state);
+    do {
+      Slice slice =
+          archiver.await(source.read(position, state, FILE_BYTES)).orElseThrow(NoAnswer::new).get();
+      if (slice.end().getTime() > position.getTime()) {
+        boolean isLast = slice.end().getTime() == state.getLast().getTime();
+        write(state.getRoundedTerm(), position.getTime(), slice, isLast && present.keepsNoShares());
+        position = slice.end();
+      }
+      delivered = new Delivered(state.getSince(), state.getRoundedTerm(), position);
+      source.archived(position);
+    } while (position.getRow() < state.getLast().getRow());
+    caughtUpNanos = startNanos;
+    dueNanos = startNanos + INTERVAL.toNanos();
+  }
+
+  /** The shard may not have heard yet of all that has been delivered. */
+  private HistoryPosition positionIn(HistoryState state) {
+    return delivered != null && delivered.end().getTime() > state.getArchived().getTime()
+        ? delivered.end()
+        : state.getArchived();
+  }
+
+  private void write(long term, long from, Slice slice, boolean keepsNoShares)
+      throws BackupException, IOException {
+    ShardFiles files = archiver.files();
+    boolean repeats =
+        open != null && open.to() == from && open.term() == term && open.from() >= cutAfter;
+    var segment = new Segment(term, repeats ? open.from() : from, slice.end().getTime(), 0);
+    List<Change> changes = new ArrayList<>(repeats ? openChanges : List.of());
+    changes.addAll(slice.changes());
+    var file = new SegmentFile(changes, keepsNoShares);
+    while (!replaced.isEmpty()) {
+      files.storage.delete(replaced.element().name());
+      replaced.remove();
+    }
+    archiver.writtenBytes.add(files.write(segment, file));
+    if (repeats) {
+      replaced.add(open);
+    }
+    open = file.bytes() < MOST_REPEATED_BYTES ? segment : null;
+    openChanges = open == null ? List.of() : changes;
+  }
+
+  private void noteShards(HistoryState state) throws BackupException, IOException {
+    ClusterMap map = archiver.map();
+    if (roster != null && map.getVersion() == rosterVersion && !doubtsRoster) {
+      return;
+    }
+    doubtsRoster = false;
+    BackupStorage storage = archiver.archive().storage;
+    roster = null;
+    Roster noted = Roster.in(storage);
+    if (state.getBorn() != 0) {
+      noted.noteBirth(storage, source.shard(), state.getBorn());
+    }
+    noted.noteShard(storage, source.shard());
+    List<Group> founded = map.getGroupsList().stream().filter(Group::getFounded).toList();
+    for (int shard : archiver.neighboursAmong(founded)) {
+      noted.noteShard(storage, shard);
+    }
+    for (int shard : archiver.neighboursAmong(map.getRetiredShardsList())) {
+      noted.noteRetirement(storage, shard, Math.max(state.getLast().getTime(), Times.now()));
+    }
+    roster = noted;
+    rosterVersion = map.getVersion();
+  }
+}

@@ -1,0 +1,78 @@
+package io.tenure.backup.archive;
+
+import io.tenure.backup.storage.BackupStorage;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The shards that an archive should have, as empty files. Every leader notes all that it knows of,
+ * before it writes anything later. So a shard whose own files never arrive is missed.
+ *
+ * <pre>
+ * shards/ID
+ * shards/ID-born-TIME      it had nothing before then
+ * shards/ID-retired-TIME   it has had nothing since
+ * </pre>
+ */
+record Roster(NavigableSet<Integer> shards, Map<Integer, Long> born, Map<Integer, Long> retired) {
+  static final String FOLDER = "shards/";
+
+  private static final Pattern NAME =
+      Pattern.compile(FOLDER + "([0-9]{1,9})(?:-(born|retired)-" + Times.IN_NAME + ")?");
+
+  static Roster in(BackupStorage archive) throws IOException {
+    var roster = new Roster(new TreeSet<>(), new HashMap<>(), new HashMap<>());
+    for (BackupStorage.Listed file : archive.listAll(FOLDER)) {
+      Matcher name = NAME.matcher(file.name());
+      if (name.matches()) {
+        int shard = Integer.parseInt(name.group(1));
+        roster.shards.add(shard);
+        if (name.group(2) != null) {
+          (name.group(2).equals("born") ? roster.born : roster.retired)
+              .merge(shard, Times.fromName(name.group(3)), Math::min);
+        }
+      }
+    }
+    return roster;
+  }
+
+  boolean isUnbornAt(int shard, long time) {
+    return time < born.getOrDefault(shard, Long.MIN_VALUE);
+  }
+
+  boolean isRetiredAt(int shard, long time) {
+    return time >= retired.getOrDefault(shard, Long.MAX_VALUE);
+  }
+
+  void noteShard(BackupStorage archive, int shard) throws IOException {
+    if (!shards.contains(shard)) {
+      archive.write(FOLDER + shard, new byte[0]);
+      shards.add(shard);
+    }
+  }
+
+  void noteBirth(BackupStorage archive, int shard, long time) throws IOException {
+    note(archive, born, shard, "born", time);
+  }
+
+  /** A shard that retired before the archive began is none of its concern. */
+  void noteRetirement(BackupStorage archive, int shard, long time) throws IOException {
+    if (shards.contains(shard)) {
+      note(archive, retired, shard, "retired", time);
+    }
+  }
+
+  private static void note(
+      BackupStorage archive, Map<Integer, Long> times, int shard, String what, long time)
+      throws IOException {
+    if (!times.containsKey(shard)) {
+      archive.write(FOLDER + shard + "-" + what + "-" + Times.inName(time), new byte[0]);
+      times.put(shard, time);
+    }
+  }
+}

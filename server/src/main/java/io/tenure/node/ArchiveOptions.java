@@ -1,0 +1,75 @@
+package io.tenure.node;
+
+import static io.tenure.node.NodeOptions.require;
+
+import io.tenure.backup.BackupException;
+import io.tenure.backup.S3Options;
+import io.tenure.backup.archive.ArchiveSettings;
+import io.tenure.backup.archive.Place;
+import io.tenure.wire.Group;
+import java.time.Duration;
+import java.util.Optional;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What an operator can set about the cluster's history. */
+final class ArchiveOptions implements ArchiveSettings {
+  // Lets any moment be restored, and feeds changes. Off because it needs a place that all stores
+  // can reach. Give it to every store of a cluster whose data matters. See journal/history.md.
+  @Option(
+      names = "--archive",
+      paramLabel = "PLACE",
+      description =
+          "Store: keep the cluster's history in this folder, which all stores share, or at"
+              + " s3://BUCKET/PREFIX. Any node: serve the feed of changes from there.")
+  private String name;
+
+  @Option(
+      names = "--archive-keep",
+      paramLabel = "TIME",
+      defaultValue = "30d",
+      description = "Store: keep the history for so long. Default: ${DEFAULT-VALUE}.")
+  private Duration keep;
+
+  @Option(
+      names = "--archive-waiting-bytes",
+      paramLabel = "N",
+      description =
+          "Store: while the archive cannot be written, keep so much of each shard's changes."
+              + " Default: ${DEFAULT-VALUE}.")
+  private long mostWaitingBytes = 1L << 30;
+
+  @Mixin private S3Options s3;
+
+  private Optional<Place> place = Optional.empty();
+
+  void check() {
+    require(keep.toSeconds() >= 10, "--archive-keep must be at least 10s");
+    require(keep.toDays() <= 36_500, "--archive-keep must be at most 36500d");
+    require(mostWaitingBytes > 0, "--archive-waiting-bytes must be positive");
+    try {
+      place = name == null ? Optional.empty() : Optional.of(new Place(name, s3));
+    } catch (BackupException e) {
+      throw new IllegalArgumentException("--archive: " + e.getMessage(), e);
+    }
+  }
+
+  Optional<Place> place() {
+    return place;
+  }
+
+  @Override
+  public Optional<Place> placeOf(Group shard) {
+    return place;
+  }
+
+  @Override
+  public Duration keep() {
+    return keep;
+  }
+
+  @Override
+  public long mostWaitingBytes() {
+    return mostWaitingBytes;
+  }
+}
