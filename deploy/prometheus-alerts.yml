@@ -104,3 +104,15 @@ groups:
         annotations:
           summary: "The certificate of the {{ $labels.port }} port of {{ $labels.instance }} expires within three weeks."
           description: "Replace its files. The node needs no restart."
+      - alert: TenureArchiveBehind
+        expr: tenure_archive_lag_seconds > 60
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not been able to write the archive for a minute."
+          description: "Writes go on, and the stores keep the changes up to --archive-waiting-bytes. ./tenure status says why."
+      - alert: TenureArchiveGap
+        expr: tenure_archive_gaps > 0 or tenure_archive_waiting_ratio > 0.8
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive of a shard that {{ $labels.instance }} leads has a gap, or soon will."
+          description: "No moment in a gap can be restored. Mend the archive's place, and a new base ends the gap."

@@ -52,7 +52,7 @@ class ArchitectureTest {
           Map.entry("code", "wire loop cluster host runtime security"),
           Map.entry("code.local", "wire code host runtime"),
           Map.entry("code.command", "wire admin code code.local runtime security yjs"),
-          Map.entry("backup", "wire cluster admin security store.shard runtime.alarms legacy"),
+          Map.entry("backup", "wire cluster admin security kv store.shard runtime.alarms legacy"),
           Map.entry("yjs", "api api.spi runtime runtime.sandbox wire"),
           Map.entry("edge.metering", "flow net loop"),
           Map.entry("edge.yjs", "yjs edge edge.http edge.metering wire payload"),

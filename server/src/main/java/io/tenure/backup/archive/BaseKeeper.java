@@ -83,7 +83,7 @@ final class BaseKeeper {
     }
     ShardFiles files = archiver.files();
     List<Base> bases = new ArrayList<>(files.bases());
-    if (bases.isEmpty() && delivered.since() == source.latest().getBorn()) {
+    if (bases.isEmpty() && delivered.isFromBirth()) {
       bases.add(writeEmptyBase(files, new Base(delivered.term(), delivered.since())));
     }
     long end = delivered.end().getTime();

@@ -33,7 +33,7 @@ final class LogWriter {
   private static final int MOST_REPEATED_BYTES = 128 << 10;
 
   /** The archive has all that the shard has kept from one time up to a position. */
-  record Delivered(long since, long term, HistoryPosition end) {}
+  record Delivered(long since, boolean isFromBirth, long term, HistoryPosition end) {}
 
   private final Archiver archiver;
   private final HistorySource source;
@@ -105,7 +105,12 @@ final class LogWriter {
         write(state.getRoundedTerm(), position.getTime(), slice, isLast && present.keepsNoShares());
         position = slice.end();
       }
-      delivered = new Delivered(state.getSince(), state.getRoundedTerm(), position);
+      delivered =
+          new Delivered(
+              state.getSince(),
+              state.getSince() == state.getBorn(),
+              state.getRoundedTerm(),
+              position);
       source.archived(position);
     } while (position.getRow() < state.getLast().getRow());
     caughtUpNanos = startNanos;

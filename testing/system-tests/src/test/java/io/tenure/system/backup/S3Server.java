@@ -4,6 +4,7 @@ import io.tenure.system.Clusters;
 import io.tenure.testkit.Patience;
 import io.tenure.testkit.Ports;
 import io.tenure.testkit.Program;
+import io.tenure.testkit.Signals;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -56,7 +57,16 @@ final class S3Server implements AutoCloseable {
     return folder.resolve("buckets/backups");
   }
 
-  private String url() {
+  /** It takes connections, and answers nothing. */
+  void freeze() {
+    Signals.send("STOP", server.handle());
+  }
+
+  void thaw() {
+    Signals.send("CONT", server.handle());
+  }
+
+  String url() {
     return "http://127.0.0.1:" + ports.first();
   }
 
