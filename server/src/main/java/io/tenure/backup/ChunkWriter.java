@@ -25,6 +25,8 @@ public final class ChunkWriter {
   }
 
   /**
+   * What the manifest needs to know of a group's files.
+   *
    * @param ends for each file but the last, the key of the row at which the next begins
    */
   public record Written(List<Manifest.Chunk> chunks, long objects, List<ByteString> ends) {

@@ -27,6 +27,8 @@ public final class S3Options {
   private String region;
 
   /**
+   * The caller closes it.
+   *
    * @param place a folder, or s3://BUCKET/PREFIX
    * @param isPatient whether a request that fails is repeated for minutes
    */

@@ -51,6 +51,8 @@ public final class Archive {
   }
 
   /**
+   * Chooses among the histories in a place.
+   *
    * @param named the cluster that the operator has asked for
    * @param live the one to prefer if the place has several
    */
