@@ -56,6 +56,7 @@ public final class HistorySource {
     }
   }
 
+  @SuppressWarnings("ArrayRecordComponent") // Never changed, and never compared.
   private record StoredRow(byte[] head, byte[] batch) {}
 
   private final Machine.Parts parts;
