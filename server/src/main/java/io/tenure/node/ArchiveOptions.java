@@ -14,6 +14,8 @@ import picocli.CommandLine.Option;
 
 /** What an operator can set about the cluster's history. */
 final class ArchiveOptions implements ArchiveSettings {
+  private static final String ANY = "*";
+
   // Lets any moment be restored, and feeds changes. Off because it needs a place that all stores
   // can reach. Give it to every store of a cluster whose data matters. See journal/history.md.
   @Option(
@@ -23,6 +25,13 @@ final class ArchiveOptions implements ArchiveSettings {
           "Store: keep the cluster's history in this folder, which all stores share, or at"
               + " s3://BUCKET/PREFIX. Any node: serve the feed of changes from there.")
   private String name;
+
+  @Option(
+      names = "--archive-of",
+      paramLabel = "NAME=PLACE",
+      description =
+          "The same for a jurisdiction, whose history never goes to --archive's place. With the NAME *, each gets PLACE/NAME.")
+  private Map<String, String> namesOf = new TreeMap<>();
 
   @Option(
       names = "--archive-keep",
@@ -41,26 +50,24 @@ final class ArchiveOptions implements ArchiveSettings {
 
   @Mixin private S3Options s3;
 
-  private Optional<Place> place = Optional.empty();
+  private final Map<String, Place> places = new ConcurrentHashMap<>();
 
   void check() {
     require(keep.toSeconds() >= 10, "--archive-keep must be at least 10s");
     require(keep.toDays() <= 36_500, "--archive-keep must be at most 36500d");
     require(mostWaitingBytes > 0, "--archive-waiting-bytes must be positive");
     try {
-      place = name == null ? Optional.empty() : Optional.of(new Place(name, s3));
+      S3Options.check(Stream.concat(Stream.ofNullable(name), namesOf.values().stream()).toList());
     } catch (BackupException e) {
       throw new IllegalArgumentException("--archive: " + e.getMessage(), e);
     }
   }
 
-  Optional<Place> place() {
-    return place;
-  }
-
   @Override
-  public Optional<Place> placeOf(Group shard) {
-    return place;
+  public Optional<Place> placeOf(String jurisdiction) {
+    String shared = namesOf.containsKey(ANY) ? namesOf.get(ANY) + "/" + jurisdiction : null;
+    return Optional.ofNullable(jurisdiction.isEmpty() ? name : namesOf.getOrDefault(jurisdiction, shared))
+        .map(it -> places.computeIfAbsent(jurisdiction, _ -> new Place(it, jurisdiction, s3)));
   }
 
   @Override

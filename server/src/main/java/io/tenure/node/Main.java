@@ -4,6 +4,7 @@ import io.tenure.admin.ClusterIdCommand;
 import io.tenure.admin.DeadLettersCommand;
 import io.tenure.admin.DrainCommand;
 import io.tenure.admin.InitCommand;
+import io.tenure.admin.JurisdictionCommand;
 import io.tenure.admin.LogsCommand;
 import io.tenure.admin.MoveSharesCommand;
 import io.tenure.admin.RemoveCommand;
@@ -38,6 +39,7 @@ public final class Main {
           DrainCommand.class,
           RemoveCommand.class,
           MoveSharesCommand.class,
+          JurisdictionCommand.class,
           VouchCommand.class,
           DeadLettersCommand.class,
           SqlCommand.class,

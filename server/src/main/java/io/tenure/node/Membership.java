@@ -319,10 +319,14 @@ final class Membership implements Member.Owner {
 
   @Override
   public Vitals vitals() {
-    return vitals.read().toBuilder()
-        .mergeFrom(replicas.map(ReplicaRoles::archiveVitals).orElse(Vitals.getDefaultInstance()))
-        .addAllTroubledReplicas(replicas.map(ReplicaRoles::troubles).orElse(List.of()))
-        .addAllSecondCopies(replicas.map(own -> own.shares.secondCopies()).orElse(List.of()))
+    Vitals.Builder own = vitals.read().toBuilder();
+    replicas.map(ReplicaRoles::archiveVitals).ifPresent(own::mergeFrom);
+    replicas
+        .map(ReplicaRoles::scrubs)
+        .filter(it -> it.getSerializedSize() > 0)
+        .ifPresent(own::setScrubs);
+    return own.addAllTroubledReplicas(replicas.map(ReplicaRoles::troubles).orElse(List.of()))
+        .addAllSecondCopies(replicas.map(it -> it.shares.secondCopies()).orElse(List.of()))
         .putAllDeadLetters(replicas.map(ReplicaRoles::deadLetters).orElse(Map.of()))
         .build();
   }

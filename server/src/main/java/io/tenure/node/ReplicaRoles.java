@@ -29,6 +29,7 @@ import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.ReplicaTrouble;
 import io.tenure.wire.Report;
+import io.tenure.wire.ScrubReport;
 import io.tenure.wire.Timeouts;
 import io.tenure.wire.Vitals;
 import java.nio.file.Path;
@@ -73,7 +74,8 @@ final class ReplicaRoles {
             folder,
             options.store.checkpointBytes,
             options.store.cacheBytes,
-            options.store.shrinkAfter);
+            options.store.shrinkAfter,
+            options.store.eraseWithin);
     MapConfirmationClient confirmations =
         wiring.startWithAnyMap(
             Address.mapConfirmation(options.id),
@@ -181,7 +183,8 @@ final class ReplicaRoles {
   }
 
   private boolean holds(Group group) {
-    return ReplicaNumbers.of(group).containsKey(options.id);
+    return ReplicaNumbers.of(group).containsKey(options.id)
+        && layout.jurisdictions().allows(group.getJurisdiction(), options.region);
   }
 
   private Machine.Factory machinesFor(Group group, ClusterMap map) {
@@ -209,13 +212,20 @@ final class ReplicaRoles {
   }
 
   private Shard withArchive(Group group, Shard shard) {
-    return options.archive.placeOf(group).isPresent() ? shard.archivingTo(archivers) : shard;
+    return options.archive.placeOf(group.getJurisdiction()).isPresent() ? shard.archivingTo(archivers) : shard;
   }
 
   Vitals archiveVitals() {
+    boolean hasArchive = options.archive.placeOf(Jurisdictions.NONE).isPresent();
+    Stream<String> unplaced =
+        layout.groups(Group.Kind.SHARD).stream()
+            .filter(it -> hasArchive && holds(it) && options.archive.placeOf(it.getJurisdiction()).isEmpty())
+            .map(Group::getJurisdiction)
+            .distinct()
+            .map(it -> "%1$s keeps no history of jurisdiction %2$s. Give it --archive-of %2$s=PLACE.".formatted(options.id, it));
     return Vitals.newBuilder()
-        .setHasArchive(options.archive.place().isPresent())
-        .addAllArchiveTroubles(archivers.troubles())
+        .setHasArchive(hasArchive)
+        .addAllArchiveTroubles(Stream.concat(archivers.troubles().stream(), unplaced).toList())
         .build();
   }
 
@@ -236,6 +246,11 @@ final class ReplicaRoles {
 
   Map<Integer, DeadLetterCount> deadLetters() {
     return deadLetters.byShard();
+  }
+
+  ScrubReport scrubs() {
+    Layout now = layout;
+    return replicas.scrubs(now::isOrWasShard, now.map().getPurgeRound());
   }
 
   List<Integer> catchingUp() {
