@@ -6,9 +6,12 @@ import io.tenure.backup.BackupException;
 import io.tenure.backup.S3Options;
 import io.tenure.backup.archive.ArchiveSettings;
 import io.tenure.backup.archive.Place;
-import io.tenure.wire.Group;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -66,7 +69,8 @@ final class ArchiveOptions implements ArchiveSettings {
   @Override
   public Optional<Place> placeOf(String jurisdiction) {
     String shared = namesOf.containsKey(ANY) ? namesOf.get(ANY) + "/" + jurisdiction : null;
-    return Optional.ofNullable(jurisdiction.isEmpty() ? name : namesOf.getOrDefault(jurisdiction, shared))
+    return Optional.ofNullable(
+            jurisdiction.isEmpty() ? name : namesOf.getOrDefault(jurisdiction, shared))
         .map(it -> places.computeIfAbsent(jurisdiction, _ -> new Place(it, jurisdiction, s3)));
   }
 

@@ -1,10 +1,10 @@
 package io.tenure.backup;
-import io.tenure.backup.Manifest.Source;
 
 import static java.time.ZoneOffset.UTC;
 import static java.time.temporal.ChronoUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
+import io.tenure.backup.Manifest.Source;
 import io.tenure.backup.storage.BackupStorage;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.ClusterMap;
@@ -116,8 +116,16 @@ final class BackupWriter {
       throws BackupException, IOException, InterruptedException {
     Source copied;
     try (var pages = new PageFetcher(snapshot, group.getId(), throttle, downloads)) {
-      Source empty = Source.of(group, layout.map(), snapshot.logIndexOf(group.getId()), group.getRoundedTerm());
-      copied = files.write(empty, FILES_AT_ONCE, () -> pages.next().map(it -> withoutRetiredShards(it, layout))).source();
+      Source empty =
+          Source.of(
+              group, layout.map(), snapshot.logIndexOf(group.getId()), group.getRoundedTerm());
+      copied =
+          files
+              .write(
+                  empty,
+                  FILES_AT_ONCE,
+                  () -> pages.next().map(it -> withoutRetiredShards(it, layout)))
+              .source();
     }
     snapshot.release(group.getId());
     if (copied.isShard()) {

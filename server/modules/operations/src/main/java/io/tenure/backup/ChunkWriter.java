@@ -8,9 +8,9 @@ import io.tenure.wire.ObjectPiece;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Writes groups' pages as files, for a backup or for an archive's base. Any thread may use it. */
 public final class ChunkWriter {
@@ -97,7 +97,7 @@ public final class ChunkWriter {
   public Manifest.Chunk store(Source group, int number, List<ExportPage> pages)
       throws BackupException, IOException, InterruptedException {
     String name = Manifest.fileOf(id, group.group(), number);
- BackupStorage place = StorageOptions.partFor(group.jurisdiction(), storage);
+    BackupStorage place = StorageOptions.partFor(group.jurisdiction(), storage);
     ExportPage.Builder joined = ExportPage.newBuilder();
     pages.forEach(joined::mergeFrom);
     byte[] file = Chunks.compress(joined.clearNext().build().toByteArray());
@@ -107,14 +107,16 @@ public final class ChunkWriter {
         it -> {
           // A write that is interrupted may still have made the file.
           written.put(name, place);
- place.write(name, it);
+          place.write(name, it);
           return Chunks.describe(number, it);
         });
   }
 
   public void deleteWritten(Exception cause) {
     try {
-      for (Map.Entry<String, BackupStorage> file : written.entrySet()) { file.getValue().delete(file.getKey()); }
+      for (Map.Entry<String, BackupStorage> file : written.entrySet()) {
+        file.getValue().delete(file.getKey());
+      }
     } catch (IOException e) {
       cause.addSuppressed(e);
     }

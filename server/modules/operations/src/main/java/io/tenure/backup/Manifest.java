@@ -8,6 +8,8 @@ import io.tenure.legacy.EarlierFormats;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
+import io.tenure.wire.Jurisdiction;
+import io.tenure.wire.Jurisdictions;
 import io.tenure.wire.Restore;
 import java.time.Instant;
 import java.util.Arrays;
@@ -102,18 +104,40 @@ public record Manifest(
         long roundedTerm,
         long objects,
         List<Chunk> chunks) {
-      this(group, isShard, region, logIndex, roundedTerm, objects, chunks, "", ""); }
+      this(group, isShard, region, logIndex, roundedTerm, objects, chunks, "", "");
+    }
 
     /** A group of that map, without its files. */
     public static Source of(Group group, ClusterMap map, long logIndex, long roundedTerm) {
-      String prefix = Jurisdictions.in(map).named(group.getJurisdiction()).map(Jurisdiction::getPrefix).orElse("");
-      return new Source(group.getId(), group.getKind() == Group.Kind.SHARD, group.getHome(), logIndex, roundedTerm, 0, List.of(), group.getJurisdiction(), prefix);
+      String prefix =
+          Jurisdictions.in(map)
+              .named(group.getJurisdiction())
+              .map(Jurisdiction::getPrefix)
+              .orElse("");
+      return new Source(
+          group.getId(),
+          group.getKind() == Group.Kind.SHARD,
+          group.getHome(),
+          logIndex,
+          roundedTerm,
+          0,
+          List.of(),
+          group.getJurisdiction(),
+          prefix);
     }
 
     public Source with(long otherObjects, List<Chunk> otherChunks) {
-      return new Source(group, isShard, region, logIndex, roundedTerm, otherObjects, otherChunks, jurisdiction, prefix);
+      return new Source(
+          group,
+          isShard,
+          region,
+          logIndex,
+          roundedTerm,
+          otherObjects,
+          otherChunks,
+          jurisdiction,
+          prefix);
     }
-
 
     public Source {
       Objects.requireNonNull(jurisdiction);

@@ -4,6 +4,7 @@ import io.tenure.admin.RestoreClient;
 import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Entry;
+import io.tenure.wire.Jurisdictions;
 import io.tenure.wire.RestoreHead;
 import io.tenure.wire.RestoreRequest;
 import java.io.IOException;
@@ -54,7 +55,8 @@ record ObjectRestorer(
     states.manifest().requireFormatIn(cluster);
     Jurisdictions borders = Jurisdictions.in(cluster);
     if (!borders.of(object).equals(borders.of(target.object()))) {
-      throw new BackupException("a copy must lie in the same jurisdiction as its original. Nothing was changed");
+      throw new BackupException(
+          "a copy must lie in the same jurisdiction as its original. Nothing was changed");
     }
     if (!forgetsKeys && !isCopy && !states.manifest().isInThePastOf(cluster)) {
       throw new BackupException(

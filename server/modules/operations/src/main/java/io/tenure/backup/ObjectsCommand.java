@@ -108,7 +108,8 @@ final class ObjectsCommand {
   void restoreFrom(BackupReader backup, ClusterOptions options)
       throws BackupException, IOException, InterruptedException {
     readList();
-    try (var scratch = new Scratch()) { StateTable states = StateTable.of(backup, Selection.of(objects), scratch);
+    try (var scratch = new Scratch()) {
+      StateTable states = StateTable.of(backup, Selection.of(objects), scratch);
       System.out.println("The backup is sound: " + backup.manifest().summary() + ".");
       var restorer = new ObjectRestorer(states, dueAlarms, forgetsKeys, scratch);
       var live = new LiveRestore(restorer, options.connectToEdges(), System.out::println);
@@ -143,15 +144,19 @@ final class ObjectsCommand {
       var restorer = new ObjectRestorer(states, dueAlarms, forgetsKeys, scratch);
       if (type != null) {
         addChanged(states, presentOf(own, wanted, scratch));
- objects.removeIf(moment::isErased);
- for (String name : archive.placesNotGiven()) {
-   System.out.printf("The objects of %s are left as they are, since their place was not given.%n", name.isEmpty() ? "no jurisdiction" : name);
- }
-}
- List<String> erased = objects.stream().filter(moment::isErased).toList();
- if (!erased.isEmpty()) {
-   throw new BackupException("%s has been erased since then, so nothing was changed".formatted(LiveRestore.some(erased)));
- }
+        objects.removeIf(moment::isErased);
+        for (String name : archive.placesNotGiven()) {
+          System.out.printf(
+              "The objects of %s are left as they are, since their place was not given.%n",
+              name.isEmpty() ? "no jurisdiction" : name);
+        }
+      }
+      List<String> erased = objects.stream().filter(moment::isErased).toList();
+      if (!erased.isEmpty()) {
+        throw new BackupException(
+            "%s has been erased since then, so nothing was changed"
+                .formatted(LiveRestore.some(erased)));
+      }
       List<String> stateless = statelessAmong(objects, restorer);
       if (copy != null && !stateless.isEmpty()) {
         throw new BackupException(

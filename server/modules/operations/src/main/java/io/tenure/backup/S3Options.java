@@ -1,5 +1,16 @@
 package io.tenure.backup;
 
+import io.tenure.backup.storage.BackupStorage;
+import io.tenure.backup.storage.FolderStorage;
+import io.tenure.backup.storage.S3Storage;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import picocli.CommandLine.Option;
+
 /** How buckets are reached. */
 public final class S3Options {
   private static final String SCHEME = "s3://";
@@ -34,7 +45,8 @@ public final class S3Options {
   public static void check(List<String> places) throws BackupException {
     for (String place : places) {
       if (place.isEmpty() || (place.contains("://") && !place.startsWith(SCHEME))) {
-        throw new BackupException("a backup or an archive lies in a folder or at s3://BUCKET/PREFIX, not " + place);
+        throw new BackupException(
+            "a backup or an archive lies in a folder or at s3://BUCKET/PREFIX, not " + place);
       }
     }
     List<Path> all = places.stream().map(it -> Path.of(it).toAbsolutePath().normalize()).toList();
@@ -56,7 +68,10 @@ public final class S3Options {
     String path = place.substring(SCHEME.length());
     Optional<URI> url = Optional.ofNullable(endpointsOf.getOrDefault(jurisdiction, endpoint));
     String bucketsRegion =
-        Optional.ofNullable(regionsOf.getOrDefault(jurisdiction, region)).orElseGet(S3Storage::defaultRegion);
-    return isPatient ? new S3Storage(path, url, bucketsRegion) : S3Storage.impatient(path, url, bucketsRegion);
+        Optional.ofNullable(regionsOf.getOrDefault(jurisdiction, region))
+            .orElseGet(S3Storage::defaultRegion);
+    return isPatient
+        ? new S3Storage(path, url, bucketsRegion)
+        : S3Storage.impatient(path, url, bucketsRegion);
   }
 }

@@ -1,16 +1,12 @@
 package io.tenure.backup;
 
 import io.tenure.backup.storage.BackupStorage;
-import io.tenure.backup.storage.FolderStorage;
-import io.tenure.backup.storage.S3Storage;
 import io.tenure.backup.storage.SplitStorage;
-import java.net.URI;
-import java.nio.file.Path;
-import java.util.List;
+import io.tenure.wire.Jurisdictions;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -19,7 +15,7 @@ public final class StorageOptions {
 
   @Parameters(
       index = "0",
- paramLabel = "PLACE",
+      paramLabel = "PLACE",
       description =
           "A folder, or s3://BUCKET/PREFIX. Credentials for S3 come from"
               + " AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, a web identity, a profile, or the machine's role.")
@@ -40,7 +36,8 @@ public final class StorageOptions {
     return new SplitStorage(s3.open(place, Jurisdictions.NONE, /* isPatient= */ true), parts);
   }
 
-  public static BackupStorage partFor(String jurisdiction, BackupStorage storage) throws BackupException {
+  public static BackupStorage partFor(String jurisdiction, BackupStorage storage)
+      throws BackupException {
     return storage
         .partFor(jurisdiction)
         .orElseThrow(
@@ -49,5 +46,4 @@ public final class StorageOptions {
                     "the objects of jurisdiction %1$s need a place of their own. Give --place-of %1$s=PLACE"
                         .formatted(jurisdiction)));
   }
-
 }

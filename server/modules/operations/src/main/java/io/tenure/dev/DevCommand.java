@@ -181,7 +181,9 @@ public final class DevCommand implements Callable<Integer> {
     }
     DevFolder folder = data == null ? app.defaultFolder(root) : new DevFolder(data);
     if (flags.stream().noneMatch(flag -> flag.matches("--archive(=.*)?"))) {
-      archiveIn(folder).ifPresent(place -> flags.add("--archive=" + place));
+      Optional<String> place = archiveIn(folder);
+      place.ifPresent(it -> flags.add("--archive=" + it));
+      place.ifPresent(it -> flags.add("--archive-of=*=" + it.replaceAll("/+$", "") + "-of"));
     }
     return new NodeCommands(
         root,

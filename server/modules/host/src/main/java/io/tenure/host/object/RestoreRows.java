@@ -121,7 +121,7 @@ record RestoreRows(Turn turn) {
             .setCluster(map.getCluster())
             .setFormat(map.getFormat())
             .setRestore(map.getRestore())
-.addAllJurisdictions(map.getJurisdictionsList());
+            .addAllJurisdictions(map.getJurisdictionsList());
     Stream.concat(map.getGroupsList().stream(), map.getRetiredShardsList().stream())
         .filter(group -> group.getKind() == Group.Kind.SHARD)
         .forEach(

@@ -6,8 +6,11 @@ import io.tenure.backup.storage.BackupStorage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -31,7 +34,7 @@ public final class Archive {
   private Archive(BackupStorage place, String cluster) {
     this.storage = place.within(cluster + "/");
     this.cluster = cluster;
- this.place = place;
+    this.place = place;
   }
 
   /** It may have no files yet. */
@@ -83,12 +86,14 @@ public final class Archive {
   Roster roster() throws BackupException, IOException {
     Roster all = Roster.in(storage);
     for (String jurisdiction : List.copyOf(all.elsewhere())) {
-      Optional<BackupStorage> part = jurisdiction.isEmpty() ? Optional.empty() : place.partFor(jurisdiction);
+      Optional<BackupStorage> part =
+          jurisdiction.isEmpty() ? Optional.empty() : place.partFor(jurisdiction);
       if (part.isPresent()) {
         BackupStorage folder = part.get().within(cluster + "/");
         Roster its = Roster.in(folder);
         if (its.shards().isEmpty() || its.elsewhere().contains(jurisdiction)) {
-          throw new BackupException("the place that was given for %s does not have its history".formatted(jurisdiction));
+          throw new BackupException(
+              "the place that was given for %s does not have its history".formatted(jurisdiction));
         }
         its.shards().forEach(shard -> foldersElsewhere.put(shard, folder));
         all.addAll(its);
@@ -102,7 +107,6 @@ public final class Archive {
   public Set<String> placesNotGiven() throws BackupException, IOException {
     return roster().elsewhere();
   }
-
 
   ShardFiles shard(int id) {
     return new ShardFiles(foldersElsewhere.getOrDefault(id, storage), id);

@@ -1,13 +1,12 @@
 package io.tenure.backup.archive;
 
-import io.tenure.wire.Group;
 import java.time.Duration;
 import java.util.Optional;
 
 /** What a node's flags say about the archive. */
 public interface ArchiveSettings {
   /** Where the history of a jurisdiction's shards lies, if anywhere. It is empty for all others. */
- Optional<Place> placeOf(String jurisdiction);
+  Optional<Place> placeOf(String jurisdiction);
 
   /** For how long a moment can be had back. */
   Duration keep();

@@ -67,14 +67,19 @@ final class Archiver {
     this.settings = settings;
     this.layout = layout;
     this.writtenBytes = writtenBytes;
- this.jurisdiction = group().getJurisdiction();
+    this.jurisdiction = group().getJurisdiction();
     this.logWriter = new LogWriter(this);
     this.baseKeeper = new BaseKeeper(this);
   }
 
   void start() {
     run("log", logWriter::deliverIfDue);
-    run("base", () -> { baseKeeper.lookIfDue(); purger.proceed(); });
+    run(
+        "base",
+        () -> {
+          baseKeeper.lookIfDue();
+          purger.proceed();
+        });
   }
 
   void heard() {
@@ -111,7 +116,7 @@ final class Archiver {
 
   /** Those of these groups that are shards, and have their history in the same place as this. */
   List<Integer> neighboursAmong(List<Group> groups) {
-    
+
     return groups.stream()
         .filter(it -> it.getKind() == Group.Kind.SHARD && it.getJurisdiction().equals(jurisdiction))
         .map(Group::getId)

@@ -124,7 +124,8 @@ public final class Archivers implements HistorySink {
       return Optional.of(
           "%s has no base yet, so no moment can be restored.%s".formatted(start, reason));
     } else if (archiver.hasFailedFor(PROMISED_LAG)) {
-      return Optional.of("%s cannot be given a new base, pruned or purged.%s".formatted(start, reason));
+      return Optional.of(
+          "%s cannot be given a new base, pruned or purged.%s".formatted(start, reason));
     } else if (archiver.logWriter.ahead().compareTo(PROMISED_LAG) > 0) {
       return Optional.of(
           "%s dates changes %d s late, since some clocks are or were so far ahead."

@@ -10,7 +10,6 @@ import io.tenure.backup.archive.Archiver.NoAnswer;
 import io.tenure.backup.archive.LogWriter.Delivered;
 import io.tenure.backup.archive.ShardFiles.Chain;
 import io.tenure.backup.storage.BackupStorage;
-import io.tenure.cluster.Layout;
 import io.tenure.store.shard.HistorySource;
 import io.tenure.wire.BaseHeader;
 import io.tenure.wire.ClusterMap;
@@ -150,11 +149,11 @@ final class BaseKeeper {
   /** A shard whose log is there from its first entry needs no copy. */
   private Base writeEmptyBase(ShardFiles files, Base base) throws IOException {
     var nothing = new ChunkWriter.Written(sourceOf(base, 0), List.of());
- return writeHeader(files, base, ShardState.getDefaultInstance(), nothing);
-}
+    return writeHeader(files, base, ShardState.getDefaultInstance(), nothing);
+  }
 
- private Source sourceOf(Base base, long logIndex) {
- return Source.of(archiver.group(), archiver.map(), logIndex, base.term());
+  private Source sourceOf(Base base, long logIndex) {
+    return Source.of(archiver.group(), archiver.map(), logIndex, base.term());
   }
 
   Base writeBase(ShardFiles files)
@@ -170,7 +169,10 @@ final class BaseKeeper {
       var writer = new ChunkWriter(files.storage.within(Base.ROWS), base.id());
       try {
         ChunkWriter.Written rows =
-            writer.write(sourceOf(base, shard.logIndex), 1, ChunkWriter.following(from -> read(shard, from, throttle)));
+            writer.write(
+                sourceOf(base, shard.logIndex),
+                1,
+                ChunkWriter.following(from -> read(shard, from, throttle)));
         rows.source().chunks().forEach(chunk -> archiver.writtenBytes.add(chunk.bytes()));
         return writeHeader(files, base, shard.state, rows);
       } catch (BackupException e) {
@@ -191,12 +193,12 @@ final class BaseKeeper {
     }
   }
 
-  private Base writeHeader(
-      ShardFiles files, Base base, ShardState state, ChunkWriter.Written rows)
+  private Base writeHeader(ShardFiles files, Base base, ShardState state, ChunkWriter.Written rows)
       throws IOException {
     ClusterMap map = archiver.map();
     Manifest manifest =
-        Manifest.of(map, map.getIdSecret(), base.id(), Times.instant(base.time()), List.of(rows.source()));
+        Manifest.of(
+            map, map.getIdSecret(), base.id(), Times.instant(base.time()), List.of(rows.source()));
     BaseHeader.Builder header =
         BaseHeader.newBuilder()
             .setManifest(ByteString.copyFrom(manifest.encode()))

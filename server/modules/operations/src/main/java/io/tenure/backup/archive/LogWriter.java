@@ -1,6 +1,5 @@
 package io.tenure.backup.archive;
 
-import io.tenure.backup.BackupException;
 import io.tenure.backup.archive.Archiver.NoAnswer;
 import io.tenure.backup.storage.BackupStorage;
 import io.tenure.store.shard.HistorySource;
@@ -130,8 +129,7 @@ final class LogWriter {
         : state.getArchived();
   }
 
-  private void write(long term, long from, Slice slice, boolean keepsNoShares)
-      throws IOException {
+  private void write(long term, long from, Slice slice, boolean keepsNoShares) throws IOException {
     ShardFiles files = archiver.files();
     boolean repeats =
         open != null && open.to() == from && open.term() == term && open.from() >= cutAfter;
@@ -149,7 +147,7 @@ final class LogWriter {
     }
     open = file.bytes() < MOST_REPEATED_BYTES ? segment : null;
     openChanges = open == null ? List.of() : changes;
- openFrom = open == null ? Long.MAX_VALUE : open.from();
+    openFrom = open == null ? Long.MAX_VALUE : open.from();
   }
 
   private void noteShards(HistoryState state) throws IOException {
@@ -167,7 +165,8 @@ final class LogWriter {
     noted.noteShard(storage, source.shard());
     List<Group> founded = map.getGroupsList().stream().filter(Group::getFounded).toList();
     for (Group group : founded) {
-      if (group.getKind() == Group.Kind.SHARD && !group.getJurisdiction().equals(archiver.jurisdiction)) {
+      if (group.getKind() == Group.Kind.SHARD
+          && !group.getJurisdiction().equals(archiver.jurisdiction)) {
         noted.noteElsewhere(storage, group.getJurisdiction());
       }
     }

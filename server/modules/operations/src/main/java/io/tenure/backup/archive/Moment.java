@@ -59,7 +59,8 @@ public final class Moment {
   /** What one shard's history has to say. */
   private sealed interface Part {}
 
-  private record Present(ShardFiles files, OpenBase base, List<Segment> log, Removals removals) implements Part {}
+  private record Present(ShardFiles files, OpenBase base, List<Segment> log, Removals removals)
+      implements Part {}
 
   /** It had not been made yet, or had retired. */
   private record Absent() implements Part {}
@@ -110,7 +111,8 @@ public final class Moment {
     return parts.stream().filter(Unknown.class::isInstance).map(it -> ((Unknown) it).why());
   }
 
-  private Part awaitPart(int shard, Roster first, long deadlineNanos) throws BackupException, IOException, InterruptedException {
+  private Part awaitPart(int shard, Roster first, long deadlineNanos)
+      throws BackupException, IOException, InterruptedException {
     for (Roster roster = first; ; roster = archive.roster()) {
       try {
         Optional<Part> part =
@@ -149,7 +151,8 @@ public final class Moment {
                             .formatted(shard, Times.instant(bases.getFirst().time()))));
     Chain log = files.chain(OptionalLong.of(base.term()), base.time(), time);
     if (log.end() >= time) {
-      return Optional.of(new Present(files, files.open(base), log.segments(), Removals.after(time, files)));
+      return Optional.of(
+          new Present(files, files.open(base), log.segments(), Removals.after(time, files)));
     }
     Optional<Long> nextBase = bases.stream().map(Base::time).filter(it -> it > time).findFirst();
     if (nextBase.isPresent() || log.resumes().isPresent()) {
@@ -174,7 +177,11 @@ public final class Moment {
   public BackupReader extract(Selection wanted, Scratch scratch)
       throws BackupException, IOException, InterruptedException {
     Queue<BackupException> failures = new ConcurrentLinkedQueue<>(failures().toList());
-    if (wanted.names().isEmpty() && !failures.isEmpty()) { throw failures.element(); } else if (wanted.needsKeys()) { requireAllPlaces(); }
+    if (wanted.names().isEmpty() && !failures.isEmpty()) {
+      throw failures.element();
+    } else if (wanted.needsKeys()) {
+      requireAllPlaces();
+    }
     List<Present> present =
         parts.stream().filter(Present.class::isInstance).map(Present.class::cast).toList();
     List<Rebuilt> shards =
@@ -222,11 +229,12 @@ public final class Moment {
 
   private void requireAllPlaces() throws BackupException, IOException {
     String name = archive.placesNotGiven().stream().findFirst().orElse(null);
- if (name != null) {
+    if (name != null) {
       throw new BackupException(
           name.isEmpty()
               ? "this is a jurisdiction's place. Give the cluster's own, and this one with --place-of"
-              : "the history of jurisdiction %1$s has a place of its own. Give --place-of %1$s=PLACE".formatted(name));
+              : "the history of jurisdiction %1$s has a place of its own. Give --place-of %1$s=PLACE"
+                  .formatted(name));
     }
   }
 
@@ -240,11 +248,11 @@ public final class Moment {
         FILES_AT_ONCE,
         chunk -> readChunk(part, chunk, wanted),
         pieces -> {
- for (ObjectPiece piece : pieces) {
-   requireHistoryOf(piece.getObject(), part.removals());
-   replay.add(part.removals().from(piece));
- }
-});
+          for (ObjectPiece piece : pieces) {
+            requireHistoryOf(piece.getObject(), part.removals());
+            replay.add(part.removals().from(piece));
+          }
+        });
     long[] reached = {base.base().time()};
     Pipeline.forEachResult(
         part.log(),
@@ -254,8 +262,10 @@ public final class Moment {
           try {
             for (Change change : file.getValue()) {
               if (change.getTime() > reached[0] && change.getTime() <= time) {
-                if (!change.hasShard()) { requireHistoryOf(change.getObject(), part.removals()); }
- replay.apply(part.removals().from(change));
+                if (!change.hasShard()) {
+                  requireHistoryOf(change.getObject(), part.removals());
+                }
+                replay.apply(part.removals().from(change));
               }
             }
           } catch (HistoryReplay.OutOfSequence e) {
@@ -278,7 +288,8 @@ public final class Moment {
 
   /** Whether the object has been erased since. The moment then shows it as deleted. */
   public boolean isErased(String object) {
-    return parts.stream().anyMatch(it -> it instanceof Present part && part.removals().erased().contains(object));
+    return parts.stream()
+        .anyMatch(it -> it instanceof Present part && part.removals().erased().contains(object));
   }
 
   /** Most shards have none of a few objects, and then need no table. */
@@ -348,7 +359,9 @@ public final class Moment {
   private static Source export(
       Rebuilt shard, ReadSnapshot read, ChunkWriter writer, Set<String> unfound)
       throws BackupException, IOException, InterruptedException {
-return writer.write(shard.part().base().source(),
+    return writer
+        .write(
+            shard.part().base().source(),
             FILES_AT_ONCE,
             ChunkWriter.following(
                 from -> {
@@ -360,7 +373,9 @@ return writer.write(shard.part().base().source(),
                   if (!unfound.isEmpty()) {
                     noteOpenObjects(page, unfound);
                   }
-                  return page; })).source();
+                  return page;
+                }))
+        .source();
   }
 
   /** A copy that is still arriving counts only if the other shard's history says so. */

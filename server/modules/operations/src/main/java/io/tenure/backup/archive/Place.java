@@ -1,5 +1,8 @@
 package io.tenure.backup.archive;
 
+import io.tenure.backup.S3Options;
+import io.tenure.backup.storage.BackupStorage;
+
 /** A node's way to a folder or a bucket. It is opened at its first use, on the thread of that. */
 public final class Place {
   private final String name;

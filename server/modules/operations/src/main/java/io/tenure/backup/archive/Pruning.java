@@ -30,7 +30,7 @@ record Pruning(Archiver archiver, long oldestKept) {
     deleteBelow(files, Base.ROWS, Base.ROWS + kept.id());
     deleteBelow(files, Segment.FOLDER, Segment.nameBefore(kept.time()));
     deleteBelow(files, Removals.FOLDER, Removals.FOLDER + Times.inName(kept.time()));
- deleteBelow(files, ShardFiles.GAPS, ShardFiles.GAPS + Times.inName(kept.time()));
+    deleteBelow(files, ShardFiles.GAPS, ShardFiles.GAPS + Times.inName(kept.time()));
   }
 
   private static void deleteBelow(ShardFiles files, String folder, String end) throws IOException {

@@ -1,6 +1,28 @@
 package io.tenure.backup.archive;
-import io.tenure.backup.archive.ShardFiles.OpenBase;
+
+import com.google.protobuf.ByteString;
+import io.tenure.backup.BackupException;
+import io.tenure.backup.ChunkWriter;
+import io.tenure.backup.Manifest;
+import io.tenure.backup.Manifest.Source;
+import io.tenure.backup.Selection;
 import io.tenure.backup.archive.Archiver.NoAnswer;
+import io.tenure.backup.archive.ShardFiles.OpenBase;
+import io.tenure.backup.storage.BackupStorage;
+import io.tenure.backup.storage.FolderStorage;
+import io.tenure.wire.Change;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.ExportPage;
+import io.tenure.wire.Jurisdictions;
+import io.tenure.wire.ObjectPiece;
+import io.tenure.wire.Purge;
+import io.tenure.wire.PurgeState;
+import io.tenure.wire.RemovedHistory;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
  * Takes the objects of the map's purges out of a shard's files, and out of retired shards'.
@@ -66,18 +88,22 @@ final class Purger {
   }
 
   /** A jurisdiction's own shards keep the objects that have come in. */
- private RemovedHistory markOf(ClusterMap map, long afterRound, long lastRound) {
+  private RemovedHistory markOf(ClusterMap map, long afterRound, long lastRound) {
     RemovedHistory.Builder mark = RemovedHistory.newBuilder();
     for (Purge purge : map.getPurgesList()) {
       if (purge.getRound() > afterRound && purge.getRound() <= lastRound) {
         mark.addAllErased(purge.getObjectsList());
-        Jurisdictions.in(map).named(purge.getJurisdiction()).filter(_ -> archiver.jurisdiction.isEmpty()).ifPresent(it -> mark.addPrefixes(it.getPrefix()));
+        Jurisdictions.in(map)
+            .named(purge.getJurisdiction())
+            .filter(_ -> archiver.jurisdiction.isEmpty())
+            .ifPresent(it -> mark.addPrefixes(it.getPrefix()));
       }
     }
     return mark.build();
   }
 
-  private boolean mentions(ShardFiles files, Removals removals) throws NoAnswer, BackupException, IOException {
+  private boolean mentions(ShardFiles files, Removals removals)
+      throws NoAnswer, BackupException, IOException {
     if (removals.erased().isEmpty() && removals.prefixes().isEmpty()) {
       return false;
     }
@@ -91,7 +117,8 @@ final class Purger {
       OpenBase open = files.open(each);
       for (Manifest.Chunk chunk : open.source().chunks()) {
         requireLead();
-        if (open.rows().read(open.source(), chunk).getPiecesList().stream().anyMatch(it -> removals.includes(it.getObject()))) {
+        if (open.rows().read(open.source(), chunk).getPiecesList().stream()
+            .anyMatch(it -> removals.includes(it.getObject()))) {
           return true;
         }
       }
@@ -120,7 +147,10 @@ final class Purger {
     for (Segment segment : segmentsOf(files)) {
       if (segment.from() < until && hasAny(files, segment, removals)) {
         SegmentFile file = files.read(segment, Selection.EVERYTHING);
-        List<Change> left = file.changes().stream().map(it -> it.getTime() <= until ? removals.from(it) : it).toList();
+        List<Change> left =
+            file.changes().stream()
+                .map(it -> it.getTime() <= until ? removals.from(it) : it)
+                .toList();
         var _ = files.write(segment, new SegmentFile(left, file.keepsNoShares()));
       }
     }
@@ -146,15 +176,21 @@ final class Purger {
       chunks.add(
           left.equals(page.getPiecesList())
               ? chunk
-              : writer.store(source, ++number, List.of(page.toBuilder().clearPieces().addAllPieces(left).build())));
+              : writer.store(
+                  source,
+                  ++number,
+                  List.of(page.toBuilder().clearPieces().addAllPieces(left).build())));
     }
     if (!chunks.equals(source.chunks())) {
       Manifest before = open.rows().manifest();
-      Manifest after = before.withFiles(before.id(), before.takenAt(), List.of(source.with(source.objects(), chunks)));
+      Manifest after =
+          before.withFiles(
+              before.id(), before.takenAt(), List.of(source.with(source.objects(), chunks)));
       requireLead();
       files.storage.write(
           open.base().name(),
-          Sealed.of(open.header().toBuilder().setManifest(ByteString.copyFrom(after.encode())).build()));
+          Sealed.of(
+              open.header().toBuilder().setManifest(ByteString.copyFrom(after.encode())).build()));
     }
   }
 
@@ -163,11 +199,17 @@ final class Purger {
     List<BackupStorage.Listed> all = files.storage.listAll("");
     Set<String> listed = new HashSet<>();
     for (Base each : files.bases()) {
-      files.open(each).source().chunks().forEach(it -> listed.add(Base.ROWS + Manifest.fileOf(each.id(), files.shard, it.number())));
+      files
+          .open(each)
+          .source()
+          .chunks()
+          .forEach(
+              it -> listed.add(Base.ROWS + Manifest.fileOf(each.id(), files.shard, it.number())));
     }
     for (BackupStorage.Listed file : all) {
       String name = file.name();
-      if (name.endsWith(FolderStorage.UNFINISHED) || (name.startsWith(Base.ROWS) && !listed.contains(name))) {
+      if (name.endsWith(FolderStorage.UNFINISHED)
+          || (name.startsWith(Base.ROWS) && !listed.contains(name))) {
         requireLead();
         files.storage.delete(name);
       }

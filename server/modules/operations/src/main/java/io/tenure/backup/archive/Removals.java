@@ -1,5 +1,20 @@
 package io.tenure.backup.archive;
 
+import static java.util.stream.Collectors.toSet;
+
+import io.tenure.backup.BackupException;
+import io.tenure.backup.Selection;
+import io.tenure.store.shard.Scrub;
+import io.tenure.wire.Change;
+import io.tenure.wire.ObjectNames;
+import io.tenure.wire.ObjectPiece;
+import io.tenure.wire.RemovedHistory;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
 /**
  * The objects whose history before some time has been taken out of a shard's files, or is being.
  * Any thread may use it.

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,7 +21,11 @@ import java.util.regex.Pattern;
  * shards/elsewhere-NAME    the shards of this jurisdiction, or of none, have another place
  * </pre>
  */
-record Roster(NavigableSet<Integer> shards, Map<Integer, Long> born, Map<Integer, Long> retired, Set<String> elsewhere) {
+record Roster(
+    NavigableSet<Integer> shards,
+    Map<Integer, Long> born,
+    Map<Integer, Long> retired,
+    Set<String> elsewhere) {
   static final String FOLDER = "shards/";
 
   private static final String ELSEWHERE = FOLDER + "elsewhere-";
@@ -33,8 +38,8 @@ record Roster(NavigableSet<Integer> shards, Map<Integer, Long> born, Map<Integer
     for (BackupStorage.Listed file : archive.listAll(FOLDER)) {
       Matcher name = NAME.matcher(file.name());
       if (file.name().startsWith(ELSEWHERE)) {
- roster.elsewhere.add(file.name().substring(ELSEWHERE.length()));
-} else if (name.matches()) {
+        roster.elsewhere.add(file.name().substring(ELSEWHERE.length()));
+      } else if (name.matches()) {
         int shard = Integer.parseInt(name.group(1));
         roster.shards.add(shard);
         if (name.group(2) != null) {

@@ -29,7 +29,7 @@ class ArchiveFilesTest {
   private Roster roster;
 
   @BeforeEach
-  void open(@TempDir Path folder) throws IOException {
+  void open(@TempDir Path folder) throws Exception {
     archive = Archive.of(new FolderStorage(folder), CLUSTER);
     roster = archive.roster();
   }

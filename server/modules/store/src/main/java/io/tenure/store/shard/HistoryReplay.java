@@ -78,11 +78,11 @@ public final class HistoryReplay {
     switch (change.getKindCase()) {
       case COMMIT -> write(ledger.leases.open(object), Commit.parse(change.getCommit()));
       case SCRUBBED -> {
- OpenLease lease = ledger.leases.open(object);
- write(lease, Commit.parse(change.getScrubbed().getCommit()));
- Scrub.finish(change.getScrubbed(), lease, ledger.keys);
-}
-case LEASE -> ledger.leases.put(object, Records.parse(Lease.parser(), change.getLease()));
+        OpenLease lease = ledger.leases.open(object);
+        write(lease, Commit.parse(change.getScrubbed().getCommit()));
+        Scrub.finish(change.getScrubbed(), lease, ledger.keys);
+      }
+      case LEASE -> ledger.leases.put(object, Records.parse(Lease.parser(), change.getLease()));
       case ROW -> change(change.getRow());
       case SHARD -> use(change.getShard());
       case KIND_NOT_SET -> throw new IllegalStateException("a change of a later version");

@@ -14,6 +14,7 @@ import io.tenure.wire.HistoryRow;
 import io.tenure.wire.HistoryState;
 import io.tenure.wire.Operations;
 import io.tenure.wire.Operations.Step;
+import io.tenure.wire.PurgeState;
 import io.tenure.wire.ReadSnapshot;
 import io.tenure.wire.ShardState;
 import java.util.ArrayList;
@@ -77,8 +78,9 @@ public final class HistorySource {
   }
 
   /** For the shard's loop. */
-  void tick() { latest = ledger.history.state();
- purges = ledger.purges.state();
+  void tick() {
+    latest = ledger.history.state();
+    purges = ledger.purges.state();
     if (ledger.history.takeRestoreStep()) {
       isAwaited = true;
     }
@@ -103,8 +105,8 @@ public final class HistorySource {
 
   /** Likewise. */
   public PurgeState purges() {
- return purges;
-}
+    return purges;
+  }
 
   /** Whether an operator's command waits for changes that have come since {@link #confirm}. */
   public boolean isAwaited() {

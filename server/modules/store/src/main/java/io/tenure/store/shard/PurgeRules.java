@@ -76,12 +76,18 @@ final class PurgeRules {
   }
 
   static boolean hadNoEffect(KeyRecord record) {
-    return Keys.leavesKeyFree(record.getStatus()) && !record.getMayHaveChangedOthers() && record.getFiledMillis() == 0;
+    return Keys.leavesKeyFree(record.getStatus())
+        && !record.getMayHaveChangedOthers()
+        && record.getFiledMillis() == 0;
   }
 
   /** What is stored in place of a UUIDv7's result. */
   static ByteString withdrawal() {
-    return KeyRecord.newBuilder().setStatus(Status.KEY_EXPIRED).setIsWithdrawn(true).build().toByteString();
+    return KeyRecord.newBuilder()
+        .setStatus(Status.KEY_EXPIRED)
+        .setIsWithdrawn(true)
+        .build()
+        .toByteString();
   }
 
   /** This shard may have had a later attempt under the key, but none after a final result. */

@@ -1,5 +1,25 @@
 package io.tenure.store.shard;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import io.tenure.group.Records;
+import io.tenure.wire.CallerKeys;
+import io.tenure.wire.Change;
+import io.tenure.wire.ChannelPosition;
+import io.tenure.wire.Commit;
+import io.tenure.wire.Entry;
+import io.tenure.wire.FailedMessage;
+import io.tenure.wire.KeyRecord;
+import io.tenure.wire.Keys;
+import io.tenure.wire.Lease;
+import io.tenure.wire.ObjectPiece;
+import io.tenure.wire.OutboxHead;
+import io.tenure.wire.RestoreHead;
+import io.tenure.wire.RowChange;
+import io.tenure.wire.ScrubbedCommit;
+import io.tenure.wire.StateKeys;
+import java.util.Optional;
+
 /**
  * Takes an object's data out of its history. What is left replays to an object that is deleted, but
  * has its numbers and the marks of its keys and messages, so that nothing applies twice.
@@ -14,7 +34,8 @@ public final class Scrub {
       left.setLease(ofLease(piece.getLease()));
     }
     for (ObjectPiece.Row row : piece.getRowsList()) {
-      ofRow(row.getKey(), row.getValue()).ifPresent(it -> left.addRows(row.toBuilder().setValue(it)));
+      ofRow(row.getKey(), row.getValue())
+          .ifPresent(it -> left.addRows(row.toBuilder().setValue(it)));
     }
     return left.build();
   }
@@ -48,7 +69,8 @@ public final class Scrub {
           ofState(key.substring(seriesBytes), value);
       case RowKey.KeyMarkRow _, RowKey.HashedMarkRow _ -> Optional.of(value);
       case RowKey.KeyResultRow result when result.isOfTimedKey() ->
-          Optional.of(PurgeRules.withdrawal()).filter(_ -> !PurgeRules.hadNoEffect(Records.parse(KeyRecord.parser(), value)));
+          Optional.of(PurgeRules.withdrawal())
+              .filter(_ -> !PurgeRules.hadNoEffect(Records.parse(KeyRecord.parser(), value)));
       default -> Optional.empty();
     };
   }
@@ -67,13 +89,18 @@ public final class Scrub {
       long last = Records.parse(OutboxHead.parser(), value).getLastNumber();
       left = OutboxHead.newBuilder().setLastNumber(last).setEmptyAtNumber(last).build();
     } else if (key.equals(StateKeys.RESTORE_HEAD)) {
-      left = Records.parse(RestoreHead.parser(), value).toBuilder().clearStage().clearArrived().build();
+      left =
+          Records.parse(RestoreHead.parser(), value).toBuilder()
+              .clearStage()
+              .clearArrived()
+              .build();
     }
     return Optional.ofNullable(left).map(Message::toByteString);
   }
 
   private static ScrubbedCommit ofCommit(Commit commit) {
-    Commit.Builder left = Commit.newBuilder().setEpoch(commit.epoch()).setSequence(commit.sequence());
+    Commit.Builder left =
+        Commit.newBuilder().setEpoch(commit.epoch()).setSequence(commit.sequence());
     for (Entry write : commit.systemWrites()) {
       if (!write.hasValue()) {
         left.write(write);
@@ -83,7 +110,9 @@ public final class Scrub {
     }
     left.rare().setDeletesObject(true).setSkipsEventsThrough(commit.rare().getSkipsEventsThrough());
     ScrubbedCommit.Builder scrubbed =
-        ScrubbedCommit.newBuilder().setCommit(left.build().toByteString()).setEvents(commit.eventCount());
+        ScrubbedCommit.newBuilder()
+            .setCommit(left.build().toByteString())
+            .setEvents(commit.eventCount());
     if (commit.hasKey() && !PurgeRules.hadNoEffect(commit.key().toRecord())) {
       KeyRecord record = commit.key().toRecord();
       addMark(record.getKey(), scrubbed);
@@ -98,7 +127,8 @@ public final class Scrub {
     if (Keys.timeOf(key) != Keys.NO_TIME) {
       scrubbed.addTimedKeys(key);
     } else {
-      scrubbed.setKeyHashes(scrubbed.getKeyHashes().concat(HashedKeys.hashOf(key, HashedKeys.newDigest())));
+      scrubbed.setKeyHashes(
+          scrubbed.getKeyHashes().concat(HashedKeys.hashOf(key, HashedKeys.newDigest())));
     }
   }
 
@@ -112,7 +142,10 @@ public final class Scrub {
       long millis = Keys.timeOf(key);
       lease.newestKeyMillis = Math.max(lease.newestKeyMillis, millis);
       keys.noteKeyAt(millis);
-      keys.adoptResult(millis, Rows.keyResult(millis, lease.object(), key), PurgeRules.withdrawal().toByteArray());
+      keys.adoptResult(
+          millis,
+          Rows.keyResult(millis, lease.object(), key),
+          PurgeRules.withdrawal().toByteArray());
     }
   }
 }

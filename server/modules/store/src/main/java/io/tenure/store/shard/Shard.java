@@ -551,7 +551,7 @@ public final class Shard implements Machine {
       moves.tick();
       homes.tick();
       transfers.tick();
-purging.tick();
+      purging.tick();
       if (archive != null) {
         archive.tick();
       }

@@ -28,10 +28,10 @@ class HistoryClockTest {
               return 1;
             }
 
-@Override
-public long purgedRound(int shard) {
-return 0;
-}
+            @Override
+            public long purgedRound(int shard) {
+              return 0;
+            }
 
             @Override
             public void leads(HistorySource source) {}
