@@ -139,6 +139,7 @@ public final class DevCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
   private volatile boolean served;
+  private ClassCache classCache;
   private Optional<DemoServer> demo = Optional.empty();
 
   @Override
@@ -185,13 +186,16 @@ public final class DevCommand implements Callable<Integer> {
       place.ifPresent(it -> flags.add("--archive=" + it));
       place.ifPresent(it -> flags.add("--archive-of=*=" + it.replaceAll("/+$", "") + "-of"));
     }
+    classCache = new ClassCache(root, NodeCommands.jarIn(root), folder.scratch(), jvmOptions);
+    var options = new ArrayList<>(classCache.nodeOptions());
+    options.addAll(jvmOptions);
     return new NodeCommands(
         root,
         folder,
         nodes,
         RoundTrips.parse(rtt, layout.regions()),
         app.hostFlags(root, folder),
-        jvmOptions,
+        options,
         flags);
   }
 
@@ -248,12 +252,14 @@ public final class DevCommand implements Callable<Integer> {
               .formatted(commands.nodes().getFirst().url());
     }
     out.println(announcement.text(Duration.ofNanos(System.nanoTime() - startNanos), advice));
+    classCache.makeIfWanted();
     processes.reportDeaths();
     deploys.watch(app.builds());
   }
 
   /** Runs as the process exits, whether on a signal or because the start failed. */
   private void shutDown(NodeProcesses processes, DevFolder folder) {
+    classCache.stopMaking();
     processes.stop();
     if (served) {
       // If nobody reads the output, the application's logs may have filled the pipe.

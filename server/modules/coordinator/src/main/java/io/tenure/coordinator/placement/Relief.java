@@ -16,10 +16,10 @@ import org.slf4j.LoggerFactory;
  * Gives a host a smaller part of its region's objects while it cannot keep up with its usual part
  * and its neighbours have room, as when other tenants take half of its machine.
  *
- * <p>It then gets about as much as it has shown that it serves. A flood would only follow its
- * objects, so a host that serves far more than its part keeps them. So does every host when most
- * are busy. A new coordinator starts afresh, which costs little, since objects go back only as fast
- * as their host keeps up. See journal/slow-hosts.md.
+ * <p>It then gets less than it has shown that it serves, since it has a backlog to work off. A
+ * flood would only follow its objects, so a host that serves far more than its part keeps them. So
+ * does every host when most are busy. A new coordinator starts afresh, which costs little, since
+ * objects go back only as fast as their host keeps up. See journal/slow-hosts.md.
  */
 public final class Relief {
   private static final Logger log = LoggerFactory.getLogger(Relief.class);
@@ -32,6 +32,8 @@ public final class Relief {
   /** A collection or a failover's backlog is over sooner. */
   private static final int SAMPLES_BEHIND = 5;
 
+  private static final double WEIGHT_OF_A_SAMPLE = 0.4;
+
   /** The objects of the last step have mostly moved by then. */
   private static final long STEP_NANOS = Duration.ofSeconds(15).toNanos();
 
@@ -41,6 +43,9 @@ public final class Relief {
   /** Of each core. */
   private static final int LEAST_ROOM_PERCENT = 10;
 
+  /** Of what it serves while it is behind. Its busiest callers wait until the backlog is gone. */
+  private static final double LOAD_TO_KEEP = 0.85;
+
   private static final double FLOODED_TIMES_ITS_PART = 2;
 
   private static final class State {
@@ -49,6 +54,9 @@ public final class Relief {
     long behindNanos;
     long changedNanos;
     boolean wasRaised;
+
+    /** Calls a second for each core, over the last few samples. */
+    double served;
 
     /** How long it must keep up before it gets a quarter back. Each relapse doubles it. */
     long calmNanos = SHORTEST_CALM_NANOS;
@@ -72,12 +80,22 @@ public final class Relief {
     for (List<String> hosts : workforce.fit(Role.HOST).values()) {
       List<Report> region =
           hosts.stream().map(census::freshReportOf).flatMap(Optional::stream).toList();
+      region.forEach(host -> noteServed(host, workforce));
       region.forEach(host -> review(host, region, workforce));
     }
   }
 
-  private void review(Report host, List<Report> region, Workforce workforce) {
+  /** The calls that reach a host say nothing of its pace while they pile up there. */
+  private void noteServed(Report host, Workforce workforce) {
     State state = states.computeIfAbsent(idOf(host), _ -> new State());
+    float reported = host.getVitals().getServedPerSecond();
+    double sample =
+        (Float.isFinite(reported) ? Math.max(0, reported) : 0) / workforce.cores(idOf(host));
+    state.served += (state.served == 0 ? 1 : WEIGHT_OF_A_SAMPLE) * (sample - state.served);
+  }
+
+  private void review(Report host, List<Report> region, Workforce workforce) {
+    State state = states.get(idOf(host));
     boolean isBehind = host.getVitals().getIsBehind();
     state.samplesBehind = isBehind ? state.samplesBehind + 1 : 0;
     state.behindNanos = isBehind ? sampledNanos : state.behindNanos;
@@ -98,8 +116,8 @@ public final class Relief {
     List<Report> helpers =
         region.stream().filter(it -> partOf(idOf(it)) == 1 && hasRoom(it, workforce)).toList();
     double usualCalls =
-        helpers.stream().mapToDouble(it -> callsPerCore(it, workforce)).average().orElse(0);
-    double served = callsPerCore(host, workforce) / Math.max(1, usualCalls);
+        helpers.stream().mapToDouble(it -> states.get(idOf(it)).served).average().orElse(0);
+    double served = state.served / Math.max(1, usualCalls);
     if (state.quarters > 1
         && 2 * helpers.size() >= region.size()
         && served < FLOODED_TIMES_ITS_PART * partOf(idOf(host))) {
@@ -109,8 +127,23 @@ public final class Relief {
             isRelapse ? Math.min(2 * state.calmNanos, LONGEST_CALM_NANOS) : SHORTEST_CALM_NANOS;
       }
       state.wasRaised = false;
-      change(host, state, Math.clamp((long) (WHOLE * served), 1, state.quarters - 1));
+      int wanted = quartersFor(LOAD_TO_KEEP * served, region.size());
+      int least = state.quarters - quartersThatFit(helpers);
+      change(host, state, Math.clamp(Math.max(wanted, least), 1, state.quarters - 1));
     }
+  }
+
+  /** Parts are relative, so among few hosts a smaller part takes less load away. */
+  private static int quartersFor(double loadOfUsual, int hosts) {
+    return (int) (WHOLE * loadOfUsual * (hosts - 1) / Math.max(1, hosts - loadOfUsual));
+  }
+
+  /** How many quarters of a host's usual load would fill half of these hosts' room. */
+  private static int quartersThatFit(List<Report> helpers) {
+    double room = helpers.stream().mapToDouble(it -> it.getVitals().getRoomPercent()).sum();
+    double usual =
+        helpers.stream().mapToDouble(it -> it.getVitals().getCpuPercent()).average().orElse(0);
+    return (int) Math.min(WHOLE, WHOLE * room / 2 / Math.max(1, usual));
   }
 
   private void change(Report host, State state, int quarters) {
@@ -123,11 +156,6 @@ public final class Relief {
     return !host.getVitals().getIsBehind()
         && host.getVitals().getObstacle().isEmpty()
         && host.getVitals().getRoomPercent() >= LEAST_ROOM_PERCENT * workforce.cores(idOf(host));
-  }
-
-  private static double callsPerCore(Report host, Workforce workforce) {
-    return host.getTrafficMap().values().stream().mapToDouble(it -> it).sum()
-        / workforce.cores(idOf(host));
   }
 
   private static String idOf(Report host) {
