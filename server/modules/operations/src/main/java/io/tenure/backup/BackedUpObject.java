@@ -73,6 +73,11 @@ public final class BackedUpObject {
         : lease.getLastEvent() + decidedCommit().eventCount();
   }
 
+  /** How often it had been erased. */
+  public long erasures() throws BackupException, IOException {
+    return unfinishedRestore().erasures();
+  }
+
   /** The root of the transaction whose verdict it waits for, if there is one. */
   Optional<String> root() throws BackupException, IOException {
     return Optional.of(prepared())

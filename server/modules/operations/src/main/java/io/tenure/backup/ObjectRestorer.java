@@ -65,11 +65,18 @@ record ObjectRestorer(
               + " the whole backup, or give --forget-keys if none of them can come again");
     }
     BackedUpObject past = states.object(object);
+    if (isCopy
+        && past.erasures()
+            < StateUpload.awaitEndOfCopying(target.forObject(object)).getErasures()) {
+      throw new BackupException(
+          LiveRestore.printable(object) + " has been erased since then, so nothing was changed");
+    }
     RestoreRequest.Builder request =
         RestoreRequest.newBuilder()
             .setNumber(head.getNumber() + 1)
             .setId(id)
             .setLastEvent(past.lastEvent())
+            .setErasures(isCopy ? head.getErasures() : past.erasures())
             .setOnlyCreates(isCopy);
     try (var files = new PieceFiles(scratch)) {
       past.forEachRow(

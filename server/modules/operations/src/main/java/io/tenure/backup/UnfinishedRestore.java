@@ -45,6 +45,10 @@ final class UnfinishedRestore {
     return RestorePieces.isDecided(head);
   }
 
+  long erasures() {
+    return head.getErasures();
+  }
+
   long lastEvent() {
     return head.getLastEvent();
   }
