@@ -39,6 +39,7 @@ final class Ledger {
   final ShardShares shares;
   final TransferRules transfers;
   final TappedTable tap;
+  final History history;
   final PurgeRules purges;
   private final Table table;
   final ServedDeadLetters servedDeadLetters;
@@ -64,6 +65,7 @@ final class Ledger {
     this.moves = new MoveRules(table, this, leases, heirs);
     this.transfers = new TransferRules(table, this);
     this.servedDeadLetters = new ServedDeadLetters(table, this);
+    this.history = new History(table, this);
     alarms.hide(transfers::hiddenFromScan);
   }
 
@@ -118,6 +120,9 @@ final class Ledger {
             heirs.succeedTo(batch.getTenancy(), operation.getSucceedToShares());
         case KIND_NOT_SET -> throw new IllegalStateException("an operation of a later version");
       }
+    }
+    if (history.isKept()) {
+      history.add(batch, steps);
     }
     return Verdict.APPLIED;
   }
@@ -228,7 +233,7 @@ final class Ledger {
         : "nothing is written to an object that has left";
   }
 
-  private void write(OpenLease lease, Commit commit) {
+  void write(OpenLease lease, Commit commit) {
     lease.isChanged = true;
     lease.sequence = commit.sequence();
     contents.write(commit, lease);
@@ -249,6 +254,7 @@ final class Ledger {
 
   /** Ends a log entry, and makes what it did readable. */
   void commit(long index) {
+    history.endEntry();
     tenancies.stage();
     heirs.stage();
     leases.stage();
