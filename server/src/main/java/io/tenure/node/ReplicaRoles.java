@@ -1,8 +1,10 @@
 package io.tenure.node;
 
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tenure.admin.VouchRefusal;
+import io.tenure.backup.archive.Archivers;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.Coordinator;
@@ -24,11 +26,13 @@ import io.tenure.wire.ClusterMap;
 import io.tenure.wire.DeadLetterCount;
 import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
+import io.tenure.wire.Jurisdictions;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.ReplicaTrouble;
 import io.tenure.wire.Report;
 import io.tenure.wire.ScrubReport;
 import io.tenure.wire.Timeouts;
+import io.tenure.wire.Vitals;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -36,6 +40,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** The store and coordinator roles: this node's replicas, kept in step with the cluster map. */
 final class ReplicaRoles {
@@ -50,6 +55,7 @@ final class ReplicaRoles {
   private final Replicas replicas;
   private final ReplicaHealth health;
   private final DeadLetterMeter deadLetters;
+  private final Archivers archivers;
   final ShareReporters shares = new ShareReporters();
 
   /** It is set before a replica starts, so that no machine sees an older map than its own. */
@@ -90,6 +96,7 @@ final class ReplicaRoles {
     transport.register(Address.raft(options.id), replicas);
     wiring.memory.count(replicas::bufferedBytes);
     this.deadLetters = new DeadLetterMeter(options.id, replicas::status, wiring.meters);
+    this.archivers = new Archivers(options.archive, () -> layout);
     measure(wiring.meters);
     DiskSpace.measure(folder.getParent(), wiring.meters);
   }
@@ -102,6 +109,11 @@ final class ReplicaRoles {
     total(meters, "tenure.store.entries.applied", ReplicaStatus::appliedIndex);
     total(meters, "tenure.store.checkpoints", ReplicaStatus::checkpoints);
     total(meters, "tenure.store.checkpoints.installed", ReplicaStatus::checkpointsInstalled);
+    Gauge.builder("tenure.archive.lag.seconds", archivers::longestLagSeconds).register(meters);
+    Gauge.builder("tenure.archive.waiting.ratio", archivers::waitingShare).register(meters);
+    Gauge.builder("tenure.archive.gaps", archivers::shardsInGap).register(meters);
+    FunctionCounter.builder("tenure.archive.written.bytes", archivers, Archivers::writtenBytes)
+        .register(meters);
   }
 
   private void total(MeterRegistry meters, String name, ToLongFunction<ReplicaStatus> each) {
@@ -188,15 +200,44 @@ final class ReplicaRoles {
           parts -> new Partition(parts, id -> layout.isOrWasShard(id), () -> homeBytesPerPartition);
       case SHARD ->
           parts ->
-              new Shard(
-                      parts,
-                      options.store.keyWindow,
-                      () -> leaseBytesPerShard,
-                      (object, isUsable) -> layout.crew(parts.group()).choose(object, isUsable),
-                      new MappedGroups(() -> layout))
-                  .limitingCopies(() -> copyLimits);
+              withArchive(
+                  group,
+                  new Shard(
+                          parts,
+                          options.store.keyWindow,
+                          () -> leaseBytesPerShard,
+                          (object, isUsable) -> layout.crew(parts.group()).choose(object, isUsable),
+                          new MappedGroups(() -> layout))
+                      .limitingCopies(() -> copyLimits));
       case UNRECOGNIZED -> throw new IllegalStateException("a group of a later version");
     };
+  }
+
+  private Shard withArchive(Group group, Shard shard) {
+    return options.archive.placeOf(group.getJurisdiction()).isPresent()
+        ? shard.archivingTo(archivers)
+        : shard;
+  }
+
+  Vitals archiveVitals() {
+    boolean hasArchive = options.archive.placeOf(Jurisdictions.NONE).isPresent();
+    Stream<String> unplaced =
+        layout.groups(Group.Kind.SHARD).stream()
+            .filter(
+                it ->
+                    hasArchive
+                        && holds(it)
+                        && options.archive.placeOf(it.getJurisdiction()).isEmpty())
+            .map(Group::getJurisdiction)
+            .distinct()
+            .map(
+                it ->
+                    "%1$s keeps no history of jurisdiction %2$s. Give it --archive-of %2$s=PLACE."
+                        .formatted(options.id, it));
+    return Vitals.newBuilder()
+        .setHasArchive(hasArchive)
+        .addAllArchiveTroubles(Stream.concat(archivers.troubles().stream(), unplaced).toList())
+        .build();
   }
 
   List<Report.Led> led() {
