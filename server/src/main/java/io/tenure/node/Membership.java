@@ -320,6 +320,7 @@ final class Membership implements Member.Owner {
   @Override
   public Vitals vitals() {
     Vitals.Builder own = vitals.read().toBuilder();
+    replicas.map(ReplicaRoles::archiveVitals).ifPresent(own::mergeFrom);
     replicas
         .map(ReplicaRoles::scrubs)
         .filter(it -> it.getSerializedSize() > 0)

@@ -34,6 +34,16 @@ public record SplitStorage(BackupStorage main, Map<String, BackupStorage> parts)
   }
 
   @Override
+  public Optional<byte[]> read(String name, int offset, int length) throws IOException {
+    return main.read(name, offset, length);
+  }
+
+  @Override
+  public List<Listed> list(String folder, String after, int most) throws IOException {
+    return main.list(folder, after, most);
+  }
+
+  @Override
   public void delete(String name) throws IOException {
     main.delete(name);
   }
