@@ -2,7 +2,7 @@
 
 ## The problem
 
-Three idle nodes of `dev` took about 1,000 MiB, and 17.7 s from their start to the first write on three cores. Both were to fall to 0.6 of that. **Both are missed,** at about 0.7 to 0.9 for the first start after a build, and 0.63 to 0.75 for later ones.
+Three idle nodes of `dev` took about 1,000 MiB, and 17.7 s from their start to the first write on three cores. Both were to fall to 0.6 of that. **Both are missed.** The first start after a build takes about 0.9 of the time and 0.75 of the memory. Later ones come close, with 0.60 to 0.65 and 0.58 to 0.64.
 
 ## Where it went
 
@@ -38,6 +38,11 @@ These are single runs on three busy cores again, on a quicker day.
 | Without an archive | 12.5 | 32 | 725 |
 | **With one** | 8.7; 10.0 | 20; 25 | 610; 602 |
 | That, with classes that are linked ahead | 10.1 | 24 | 600 |
+
+| Three runs each of the finished code, and of 02eea3b8 just before them | First write, s | The nodes' memory, MiB | That of `dev` itself |
+|---|--:|--:|--:|
+| 02eea3b8 | 13.9; 12.9; 13.4 | 949; 955; 987 | 69 |
+| With the archive | 8.7; 8.4; 8.0 | 607; 593; 576 | 83 |
 
 Making it in the build would serve the first start too. But that needs a trial run in each build, or a list of 10,000 classes in the repository.
 

@@ -70,6 +70,9 @@ Node's own part was 26 to 42 µs a write. In its Zipf run, warm-up included, 9,1
 [The later runs on quiet cores](../docs/typescript.md#speed), of 1a940890, gave 1.04, 2.21 and 1.52 times Java's CPU, and 1.7 by the medians. So one pair was over the limit; its machine waited 7 s for its host's cores.
 With one name, TypeScript took 84, 103 and 67 µs, and Java 64, 66 and 49. Two of the three Zipf runs again had failed writes. The client does not record their codes. In a further run that printed them, all 395 were `overloaded` and not applied, because their method had too many calls waiting.
 
+**Shared threads broke most of this for a while.** The next calls of a loop's objects were kept by thread, and a loop now changes its thread between taking a call and running it. With 340 objects that each had one call waiting, a write made 0.17 trips.
+They are now kept by loop, and it makes 0.022. Without the compilers, a write went from 95 to 83 µs, and Node's part from 17 to 12. That is one run each, on three busy cores.
+
 ## Checked arguments
 
 Schemas written by hand, as with Zod, would repeat each type. The build reads the types with the compiler instead, which also tells it which methods are private. At run time that is not known.
