@@ -44,6 +44,8 @@ These are single runs on three busy cores again, on a quicker day.
 | 02eea3b8 | 13.9; 12.9; 13.4 | 949; 955; 987 | 69 |
 | With the archive | 8.7; 8.4; 8.0 | 607; 593; 576 | 83 |
 
+These runs are from before `dev` kept a history by default.
+
 Making it in the build would serve the first start too. But that needs a trial run in each build, or a list of 10,000 classes in the repository.
 
 ## What limits it

@@ -41,7 +41,7 @@ So only longer waits make it cheaper. These are the medians of six windows each,
 | All of that every 2 ms, and the lanes too | 2.41 | 0.94; 0.72; 0.75 | 10,500 |
 
 **The target stays missed.** It needs a fifth less than the 0.64 that [was last measured](store-costs.md#at-a-sixth-of-the-load-and-beside-etcd). A beat of 1 ms saves a tenth, and a write meets it on four more hops, so it would wait an estimated 2 ms longer. A beat of 2 ms saves 18%, for twice that.
-We did not time those waits. We kept the short ones, because the cores that would be saved are idle at this load. Links already keep a beat where they are busy, and their nearest peer is a quarter of a millisecond away or more.
+We did not time those waits. We kept the short ones, because the cores that would be saved are idle at this load. Busy links already keep a beat of up to twice the round trip to their nearest peer, which is next to nothing on one machine.
 
 ## TypeScript, SQL and Yjs
 

@@ -13,6 +13,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import { Worker } from "node:worker_threads";
 import { INSTALLED, Servers } from "../peers/servers.mjs";
+import { WITHOUT_ARCHIVE } from "../peers/systems/tenure.mjs";
 
 /** For each of the three edges. */
 const CLIENTS = {
@@ -48,7 +49,8 @@ for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exi
 const apps = [buildJar(), `${tree}/examples/mill/target/mill.jar`];
 if (kinds.includes("typescript")) apps.push(`${tree}/examples/quillroom/typescript/dist/objects.zip`);
 const flags = [`--data=${servers.folder}/data`, `--port=${options.port}`];
-servers.start("dev", [`${tree}/tenure`, "dev", ...flags, ...apps.map((app) => `--app=${app}`)]);
+flags.push(...apps.map((app) => `--app=${app}`));
+servers.start("dev", [`${tree}/tenure`, "dev", ...flags], WITHOUT_ARCHIVE);
 const cluster = await servers.until("Tenure", () =>
   fs.promises.readFile(`${servers.folder}/data/cluster.json`),
 );

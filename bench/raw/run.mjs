@@ -30,7 +30,7 @@ function build() {
   execFileSync(`${bin}jar`, ["--create", "--file", `${dir}/notes.jar`, "-C", `${dir}/classes`, "."]);
   return `${dir}/notes.jar`;
 }
-const dev = spawn("./tenure", ["dev", "--data", `${dir}/data`, "--app", build()], { stdio: ["ignore", "ignore", "inherit"] });
+const dev = spawn("./tenure", ["dev", "--data", `${dir}/data`, "--archive", "none", "--app", build()], { stdio: ["ignore", "ignore", "inherit"] });
 process.on("exit", () => dev.kill());
 while (!existsSync(`${dir}/data/cluster.json`)) {
   if (dev.exitCode !== null) process.exit(2);

@@ -7,10 +7,14 @@ export const CLIENTS = { zipf: 1024, hot: 1024 };
 // Three JVMs have their code to compile, on cores that are already full.
 export const WARM_UP_SECONDS = 40;
 
+// As a node runs by default. A variable, unlike a flag, also suits the releases that have no archive.
+export const WITHOUT_ARCHIVE = { TENURE_ARCHIVE: "none" };
+
 export async function start(servers, options = []) {
   const tenure = path.join(import.meta.dirname, "../../../tenure");
   const data = path.join(servers.folder, "data");
-  servers.start("dev", [tenure, "dev", "--data", data, "--port", servers.firstPort, ...options]);
+  const command = [tenure, "dev", "--data", data, "--port", servers.firstPort, ...options];
+  servers.start("dev", command, WITHOUT_ARCHIVE);
   const cluster = await servers.until("Tenure", () => fs.readFile(path.join(data, "cluster.json")));
   return JSON.parse(cluster).nodes.map((node) => Number(new URL(node.url).port));
 }
