@@ -69,6 +69,7 @@ check(async () => {
   for (const node of cluster.nodes) { await node.kill(); node.wipe(); }
   for (const node of cluster.nodes) node.start({ flags: [...cluster.flags, '--await-restore'] });
   await until(90, async () => /restore/.test((await request(b, 'GET', '/readyz', { timeout: 2000 })).text), 'the new cluster');
+  await run('init');
   for (const each of declare()) if (await each.ended !== 0) throw new Error(each.lastLine);
   await run('restore', ...places, '--replace');
   await judge('restored');
