@@ -197,7 +197,7 @@ final class KeyRecords {
     hashed.file(object, hash, record, millis, clock, put);
   }
 
-  private void noteKeyAt(long millis) {
+  void noteKeyAt(long millis) {
     if (clock.getFirstKeyMillis() == 0 || millis + 1 < clock.getFirstKeyMillis()) {
       save(clock.toBuilder().setFirstKeyMillis(millis + 1));
     }
@@ -363,13 +363,18 @@ final class KeyRecords {
       next.setNowMillis(Math.max(step.getNowMillis(), clock.getNowMillis()));
       next.setHorizonMillis(Math.max(step.getHorizonMillis(), clock.getHorizonMillis()));
     }
+    resume(next.build());
+  }
+
+  /** Takes the clock as it is, and drops what its horizon has passed. */
+  void resume(KeyClock next) {
     if (next.getHorizonMillis() > clock.getHorizonMillis()) {
       table.deleteRange(
           Rows.firstKeyResultAt(clock.getHorizonMillis()),
           Rows.firstKeyResultAt(next.getHorizonMillis()));
       hashed.forgetPeriodsBefore(next.getHorizonMillis());
     }
-    save(next);
+    save(next.toBuilder());
   }
 
   /**
