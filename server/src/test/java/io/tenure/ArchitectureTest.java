@@ -1,10 +1,11 @@
 package io.tenure;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
-import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import java.io.IOException;
@@ -31,7 +32,7 @@ class ArchitectureTest {
     "io.tenure.yjs",
     "io.tenure.store.directory",
     "io.tenure.store.export",
-    "io.tenure.store.shard",
+    "io.tenure.store.shard..",
     "io.tenure.store.trial",
     "io.tenure.coordinator..",
     "io.tenure.host..",
@@ -73,8 +74,18 @@ class ArchitectureTest {
 
   @Test
   void hostsPackages_formNoCycle() {
-    JavaClasses host = SERVER.that(JavaClass.Predicates.resideInAPackage("io.tenure.host.."));
+    JavaClasses host = SERVER.that(resideInAPackage("io.tenure.host.."));
     slices().matching("io.tenure.(**)").should().beFreeOfCycles().check(host);
+  }
+
+  /** The search for old damage is called from the code whose leases it checks. */
+  @Test
+  void shardsPackages_formNoCycleButThroughLegacy() {
+    JavaClasses shard =
+        SERVER.that(
+            resideInAPackage("io.tenure.store.shard..")
+                .and(resideOutsideOfPackage("io.tenure.store.shard.legacy")));
+    slices().matching("io.tenure.(**)").should().beFreeOfCycles().check(shard);
   }
 
   @Test

@@ -2,7 +2,7 @@ package io.tenure.node;
 
 import io.tenure.cluster.Layout;
 import io.tenure.legacy.OldDamage;
-import io.tenure.store.shard.GroupLocator;
+import io.tenure.store.shard.leading.GroupLocator;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
 import io.tenure.wire.TransferOrder;

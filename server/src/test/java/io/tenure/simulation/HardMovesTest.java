@@ -12,7 +12,7 @@ import io.tenure.edge.Invocation;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
 import io.tenure.quillroom.Board;
-import io.tenure.store.shard.CopyLimits;
+import io.tenure.store.shard.moves.CopyLimits;
 import io.tenure.testkit.Keys;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;

@@ -5,7 +5,7 @@ import io.tenure.api.spi.JsonMapping;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.group.Records;
-import io.tenure.store.shard.MovedObjects;
+import io.tenure.store.shard.backups.MovedObjects;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.Lease;
 import io.tenure.wire.ObjectPiece;

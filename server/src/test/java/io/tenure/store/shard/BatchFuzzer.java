@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tenure.kv.MemoryTable;
+import io.tenure.store.shard.ledger.BatchCheck;
+import io.tenure.store.shard.ledger.Ledger;
+import io.tenure.store.shard.state.Contents;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult.Verdict;
 import io.tenure.wire.Claim;

@@ -10,6 +10,7 @@ import io.tenure.host.idempotency.KeyCheck;
 import io.tenure.kv.MemoryTable;
 import io.tenure.legacy.ProtoCommit;
 import io.tenure.loop.ManualLoop;
+import io.tenure.store.shard.leading.GroupLocator;
 import io.tenure.testkit.Keys;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;

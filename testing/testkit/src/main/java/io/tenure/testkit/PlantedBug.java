@@ -10,12 +10,12 @@ import java.util.List;
 public enum PlantedBug {
   /** Storage writes what the owner of an ended tenancy sends. */
   NO_EPOCH_CHECK(
-      "store/shard/Ledger.java",
+      "store/shard/ledger/Ledger.java",
       "Optional<Verdict> settled(Batch batch) {",
       """
       Optional<Verdict> settled(Batch batch) {
         if (tenancies.find(batch.getTenancy()) == null) return Optional.empty();""",
-      "store/shard/Ledger.java",
+      "store/shard/ledger/Ledger.java",
       "if (tenancy == null) {\n      return Verdict.TENANCY_ENDED;",
       """
       if (tenancy == null) {
@@ -24,7 +24,7 @@ public enum PlantedBug {
           if (steps.get(i).isCommit()) write(late.get(i), steps.get(i).commit());
         }
         return Verdict.TENANCY_ENDED;""",
-      "store/shard/ProposalBatcher.java",
+      "store/shard/leading/ProposalBatcher.java",
       "if (batch.getNumber() == expected) {",
       "if (batch.getNumber() == expected || lastApplied == 0) {"),
 
@@ -35,7 +35,8 @@ public enum PlantedBug {
       "return true;"),
 
   /** An object moves to a shard that has not heard of the deployment that it has run. */
-  MOVE_WITHOUT_MARK("store/shard/PeerClient.java", "DeploymentMark.storedIn(parts.table())", "0"),
+  MOVE_WITHOUT_MARK(
+      "store/shard/leading/PeerClient.java", "DeploymentMark.storedIn(parts.table())", "0"),
 
   /** The deploy command ends while a host that is cut off still has its tenancy. */
   DEPLOY_ENDS_EARLY(
@@ -87,14 +88,15 @@ public enum PlantedBug {
       "return wallClockAgrees && nowNanos - since.nanos() < reliedOnNanos;",
       "return true;"),
 
-  KEYS_NOT_SAVED("store/shard/Ledger.java", "if (commit.hasKey()) {", "if (false) {"),
+  KEYS_NOT_SAVED("store/shard/ledger/Ledger.java", "if (commit.hasKey()) {", "if (false) {"),
 
   /** What an object commits while its rows are being copied never reaches the target. */
-  MOVE_DROPS_COMMITS("store/shard/MoveRules.java", "ledger.contents.write(commit, arriving);", ""),
+  MOVE_DROPS_COMMITS(
+      "store/shard/ledger/MoveRules.java", "ledger.contents.write(commit, arriving);", ""),
 
   /** A move ends while the object's last owner still runs it. */
   MOVE_BEFORE_RELEASE(
-      "store/shard/OutgoingMove.java", "isFrozen && !moves.isHeld(id.object())", "isFrozen"),
+      "store/shard/moves/OutgoingMove.java", "isFrozen && !moves.isHeld(id.object())", "isFrozen"),
 
   /** A key's result is not looked for in the shards that its object has left. */
   MOVE_FORGETS_KEYS("host/idempotency/KeyCheck.java", "lease.getEarlierHomesList()", "List.of()"),
@@ -114,38 +116,43 @@ public enum PlantedBug {
   STORED_STATE_SHOWN_AT_ONCE("admin/Envoy.java", "ReadLag.LONGEST_NANOS", "0"),
 
   /** A transfer of shares ends while hosts still run some of their objects. */
-  TRANSFER_BEFORE_RELEASE("store/shard/OutgoingTransfer.java", "held.isEmpty() && ", ""),
+  TRANSFER_BEFORE_RELEASE("store/shard/transfers/OutgoingTransfer.java", "held.isEmpty() && ", ""),
 
   /**
    * Rows that are written while a snapshot of their shares is being sent never reach the target.
    */
-  TRANSFER_DROPS_CHANGES("store/shard/TappedTable.java", "afterLeases.forEach(Runnable::run);", ""),
+  TRANSFER_DROPS_CHANGES(
+      "store/shard/rows/TappedTable.java", "afterLeases.forEach(Runnable::run);", ""),
 
   /** The results of idempotency keys stay behind when their shares move. */
   TRANSFER_FORGETS_KEYS(
-      "store/shard/ShareCopy.java", "Rows.SERIES, Rows.KEY_RESULT", "Rows.SERIES"),
+      "store/shard/transfers/ShareCopy.java", "Rows.SERIES, Rows.KEY_RESULT", "Rows.SERIES"),
 
   /** A transfer sends newer writes, and then goes on with the rows of an older snapshot. */
-  TRANSFER_KEEPS_OLD_SNAPSHOT("store/shard/ShareCopy.java", " && scan.renewSnapshot()", ""),
+  TRANSFER_KEEPS_OLD_SNAPSHOT(
+      "store/shard/transfers/ShareCopy.java", " && scan.renewSnapshot()", ""),
 
   /** A late first piece begins a transfer that has long ended. */
   TRANSFER_BEGINS_AGAIN(
-      "store/shard/TransferRules.java", "|| first.getTransfer() <= state().getLastArrival()", ""),
+      "store/shard/ledger/TransferRules.java",
+      "|| first.getTransfer() <= state().getLastArrival()",
+      ""),
 
   /**
    * The target does not look for the alarms that it passed over while their shares were arriving.
    */
-  TRANSFER_HIDES_ALARMS("store/shard/TransferRules.java", "ledger.alarms.searchAfresh();", ""),
+  TRANSFER_HIDES_ALARMS(
+      "store/shard/ledger/TransferRules.java", "ledger.alarms.searchAfresh();", ""),
 
   /**
    * A backup leaves out shares that have left their source, but that the target has yet to open.
    */
   BACKUP_MISSES_TRANSFER(
-      "store/shard/BackedUpShares.java", "(isCommitted ? counted : mixed)", "mixed"),
+      "store/shard/backups/BackedUpShares.java", "(isCommitted ? counted : mixed)", "mixed"),
 
   /** An object begins a move of its own while its share is being copied. */
   MOVE_CROSSES_TRANSFER(
-      "store/shard/MoveRules.java", "ledger.transfers.isLeaving(object)", "false"),
+      "store/shard/ledger/MoveRules.java", "ledger.transfers.isLeaving(object)", "false"),
 
   /** A GET takes the answer of an identical one that was already out. */
   READ_JOINS_EARLIER_CALL(
@@ -171,13 +178,13 @@ public enum PlantedBug {
       "host/shard/ShardClient.java",
       " && activation.isKnownAtHome()",
       "",
-      "store/shard/GroupLocator.java",
+      "store/shard/leading/GroupLocator.java",
       "default boolean hasNoOtherGroups() {",
       "default boolean hasNoOtherGroups() { if (true) return true;"),
 
   /** A scan that began during a sweep takes every row for sound once the sweep has ended. */
   SCAN_OUTLIVES_SWEEP(
-      "store/shard/TransferRules.java",
+      "store/shard/ledger/TransferRules.java",
       "&& !hasOpenLease(object)",
       "&& state().hasArrival() && !hasOpenLease(object)"),
 
@@ -186,10 +193,10 @@ public enum PlantedBug {
       "host/object/Activation.java",
       "isKnownAtHome |= ",
       "isKnownAtHome |= true || ",
-      "store/shard/TransferRules.java",
+      "store/shard/ledger/TransferRules.java",
       "&& !hasOpenLease(object)",
       "&& state().hasArrival() && !hasOpenLease(object)",
-      "store/shard/GroupLocator.java",
+      "store/shard/leading/GroupLocator.java",
       "default boolean hasNoOtherGroups() {",
       "default boolean hasNoOtherGroups() { if (true) return true;"),
 
@@ -201,12 +208,12 @@ public enum PlantedBug {
 
   /** Any host can win a lease that another has inherited with its share. */
   SHARE_NOT_EXCLUSIVE(
-      "store/shard/Ledger.java", "heir != null && heir.getId() != claimant", "false"),
+      "store/shard/ledger/Ledger.java", "heir != null && heir.getId() != claimant", "false"),
 
   /** An heir starts an object on the answer to a look, although it has given up the share since. */
   LOOK_OUTLIVES_SHARE("host/object/Claims.java", "!look.voidShares.get(wanted.share())", "true"),
   /** A share also covers the leases that living hosts hold. */
-  SHARE_COVERS_HELD_LEASE("store/shard/Heirs.java", ": isOrphan(lease))", ": true)"),
+  SHARE_COVERS_HELD_LEASE("store/shard/leases/Heirs.java", ": isOrphan(lease))", ": true)"),
   /** Any host may read a generated name as unwritten, while its heir may be starting it. */
   TRIAL_IGNORES_HEIR("store/shard/UnusedNames.java", "heir.getId() == trial.getTenancy()", "true"),
   /** An heir reads a generated name as unwritten, although it has just started that object. */
@@ -222,13 +229,13 @@ public enum PlantedBug {
 
   /** Deleting an object also deletes its outbox, and its record of what it has received. */
   DELETION_DROPS_MESSAGES(
-      "store/shard/StateRows.java",
+      "store/shard/state/StateRows.java",
       "ByteString.EMPTY, StateKeys.LASTING",
       "ByteString.EMPTY, StateKeys.END"),
 
   /** An outbox whose owner has gone waits until somebody calls its object. */
   OUTBOX_NOT_WOKEN(
-      "store/shard/AlarmIndex.java",
+      "store/shard/state/AlarmIndex.java",
       "long alarm, long outbox) {",
       "long alarm, long unused) { long outbox = 0;"),
 

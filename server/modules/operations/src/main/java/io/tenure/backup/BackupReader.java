@@ -6,7 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import io.tenure.backup.Manifest.Chunk;
 import io.tenure.backup.Manifest.Source;
 import io.tenure.backup.storage.BackupStorage;
-import io.tenure.store.shard.MovedObjects;
+import io.tenure.store.shard.backups.MovedObjects;
 import io.tenure.wire.ExportPage;
 import java.io.IOException;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.tenure.backup;
 
 import io.tenure.backup.storage.BackupStorage;
-import io.tenure.store.shard.MovedObjects;
-import io.tenure.store.shard.PieceState;
+import io.tenure.store.shard.backups.MovedObjects;
+import io.tenure.store.shard.backups.PieceState;
 import io.tenure.wire.Entry;
 import io.tenure.wire.ObjectPiece;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.tenure.backup;
 
 import io.tenure.backup.storage.BackupStorage;
-import io.tenure.store.shard.ObjectImporter;
+import io.tenure.store.shard.ledger.ObjectImporter;
 import io.tenure.wire.ExportPage;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

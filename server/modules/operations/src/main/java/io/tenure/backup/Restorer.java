@@ -2,7 +2,7 @@ package io.tenure.backup;
 
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Layout;
-import io.tenure.store.shard.MovedObjects;
+import io.tenure.store.shard.backups.MovedObjects;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;

@@ -1,6 +1,6 @@
 package io.tenure.backup;
 
-import io.tenure.store.shard.PieceState;
+import io.tenure.store.shard.backups.PieceState;
 import io.tenure.wire.Entry;
 import io.tenure.wire.ObjectPiece;
 import io.tenure.wire.StateKeys;

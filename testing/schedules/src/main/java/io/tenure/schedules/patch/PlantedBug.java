@@ -10,7 +10,9 @@ public enum PlantedBug {
 
   Patch patch() {
     return Patch.replaceMethod(
-        "io/tenure/store/shard/ShardShares", "isGone(", Hook.of(JdkHooks.class, "returnFalse"));
+        "io/tenure/store/shard/ledger/ShardShares",
+        "isGone(",
+        Hook.of(JdkHooks.class, "returnFalse"));
   }
 
   @Override

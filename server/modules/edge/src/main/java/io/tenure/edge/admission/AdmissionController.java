@@ -2,13 +2,13 @@ package io.tenure.edge.admission;
 
 import io.micrometer.core.instrument.Counter;
 import io.tenure.cluster.Context;
+import io.tenure.cluster.Lag;
 import io.tenure.edge.Answerable;
 import io.tenure.edge.Client;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
 import io.tenure.edge.routing.Hint;
 import io.tenure.flow.ConcurrencyLimit;
-import io.tenure.flow.Lag;
 import io.tenure.flow.Limiter;
 import io.tenure.flow.OverloadDetector;
 import io.tenure.wire.CallBody;

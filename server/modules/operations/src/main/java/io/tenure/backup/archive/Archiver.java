@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tenure.backup.BackupException;
 import io.tenure.cluster.Layout;
-import io.tenure.store.shard.HistorySource;
+import io.tenure.store.shard.history.HistorySource;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;

@@ -2,8 +2,8 @@ package io.tenure.backup.archive;
 
 import io.tenure.backup.archive.BaseKeeper.Gap;
 import io.tenure.cluster.Layout;
-import io.tenure.store.shard.HistorySink;
-import io.tenure.store.shard.HistorySource;
+import io.tenure.store.shard.history.HistorySink;
+import io.tenure.store.shard.history.HistorySource;
 import io.tenure.wire.HistoryState;
 import java.time.Duration;
 import java.util.Comparator;

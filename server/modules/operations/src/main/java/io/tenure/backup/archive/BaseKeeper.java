@@ -10,7 +10,7 @@ import io.tenure.backup.archive.Archiver.NoAnswer;
 import io.tenure.backup.archive.LogWriter.Delivered;
 import io.tenure.backup.archive.ShardFiles.Chain;
 import io.tenure.backup.storage.BackupStorage;
-import io.tenure.store.shard.HistorySource;
+import io.tenure.store.shard.history.HistorySource;
 import io.tenure.wire.BaseHeader;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.ExportPage;

@@ -2,9 +2,9 @@ package io.tenure.backup.archive;
 
 import io.tenure.backup.archive.Archiver.NoAnswer;
 import io.tenure.backup.storage.BackupStorage;
-import io.tenure.store.shard.HistorySource;
-import io.tenure.store.shard.HistorySource.Present;
-import io.tenure.store.shard.HistorySource.Slice;
+import io.tenure.store.shard.history.HistorySource;
+import io.tenure.store.shard.history.HistorySource.Present;
+import io.tenure.store.shard.history.HistorySource.Slice;
 import io.tenure.wire.Change;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;

@@ -16,7 +16,7 @@ import io.tenure.backup.archive.ShardFiles.Chain;
 import io.tenure.backup.archive.ShardFiles.OpenBase;
 import io.tenure.backup.storage.BackupStorage;
 import io.tenure.kv.Snapshot;
-import io.tenure.store.shard.HistoryReplay;
+import io.tenure.store.shard.history.HistoryReplay;
 import io.tenure.wire.Change;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.KeyRange;

@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.tenure.backup.BackupException;
 import io.tenure.backup.Selection;
-import io.tenure.store.shard.Scrub;
+import io.tenure.store.shard.history.Scrub;
 import io.tenure.wire.Change;
 import io.tenure.wire.ObjectNames;
 import io.tenure.wire.ObjectPiece;

@@ -3,6 +3,10 @@ package io.tenure.store.shard;
 import io.tenure.group.Machine;
 import io.tenure.group.Records;
 import io.tenure.group.Scans;
+import io.tenure.store.shard.leases.Reservations;
+import io.tenure.store.shard.ledger.Ledger;
+import io.tenure.store.shard.moves.HomeProofs;
+import io.tenure.store.shard.state.StateRows;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.FoundKey;
@@ -23,9 +27,9 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Answers an {@linkplain Heirs heir's} looks. A look brings all that a host needs to start many
- * objects: their leases, their state if that is small, and the results under the keys of the calls
- * that wait for them. It takes no log entry, so even a deposed leader may answer it.
+ * Answers an heir's looks. A look brings all that a host needs to start many objects: their leases,
+ * their state if that is small, and the results under the keys of the calls that wait for them. It
+ * takes no log entry, so even a deposed leader may answer it.
  *
  * <p>What memory lacks is read on another thread. The answer is then made on the loop, from one
  * commit.

@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tenure.legacy.ProtoCommit;
 import io.tenure.store.export.HeldSnapshots;
+import io.tenure.store.shard.backups.BackupRequests;
+import io.tenure.store.shard.rows.Rows;
 import io.tenure.testkit.Keys;
 import io.tenure.wire.Entry;
 import io.tenure.wire.ExportPage;

@@ -12,6 +12,7 @@ import io.tenure.legacy.ProtoBatch;
 import io.tenure.legacy.ProtoCommit;
 import io.tenure.legacy.ProtoOperation;
 import io.tenure.loop.ManualLoop;
+import io.tenure.store.shard.leases.TenancyAdmission;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;

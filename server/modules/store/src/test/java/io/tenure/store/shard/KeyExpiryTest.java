@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.kv.MemoryTable;
 import io.tenure.legacy.EarlierFormats;
 import io.tenure.loop.ManualLoop;
+import io.tenure.store.shard.keys.KeyClockKeeper;
+import io.tenure.store.shard.keys.KeyRecords;
 import io.tenure.wire.Formats;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyClock;

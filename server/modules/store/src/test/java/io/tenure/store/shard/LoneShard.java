@@ -30,7 +30,7 @@ import java.util.List;
 /** A shard that leads a group of one, with a host that is spoken for. */
 public final class LoneShard {
   final MemoryTable table = new MemoryTable();
-  final ManualLoop loop = new ManualLoop();
+  public final ManualLoop loop = new ManualLoop();
 
   /** Nothing commits meanwhile, but the shard still takes itself for the leader. */
   boolean isCutOff;
@@ -45,7 +45,7 @@ public final class LoneShard {
     this(keyWindow, new ManualLoop().wallMillis());
   }
 
-  LoneShard(Duration keyWindow, long wallMillis) {
+  public LoneShard(Duration keyWindow, long wallMillis) {
     loop.jumpWallClock(wallMillis - loop.wallMillis());
     var parts = new Machine.Parts(1, "store", table, proposed::add, loop, (_, it) -> sent.add(it));
     shard = new Shard(parts, keyWindow, () -> 1 << 20);
@@ -53,7 +53,7 @@ public final class LoneShard {
     pass(Duration.ofMillis(200));
   }
 
-  void pass(Duration time) {
+  public void pass(Duration time) {
     for (long left = time.toMillis(); left > 0; left -= 50) {
       loop.runFor(Math.min(left, 50));
       while (!isCutOff && !proposed.isEmpty()) {
@@ -68,17 +68,17 @@ public final class LoneShard {
   }
 
   /** Asks without waiting. What comes back is among the {@link #answers}. */
-  void put(Question.Builder question) {
+  public void put(Question.Builder question) {
     sent.clear();
     shard.receive(Address.host("host"), question.build());
   }
 
-  List<Answer> answers() {
+  public List<Answer> answers() {
     return sent.stream().filter(Answer.class::isInstance).map(Answer.class::cast).toList();
   }
 
   /** Applies one entry at once. */
-  void log(Command... commands) {
+  public void log(Command... commands) {
     ShardEntry entry = ShardEntry.newBuilder().addAllCommands(List.of(commands)).build();
     shard.apply(table.appliedIndex() + 1, entry.toByteString());
   }
@@ -115,7 +115,7 @@ public final class LoneShard {
     return pages;
   }
 
-  void openTenancy(long epochFloor) {
+  public void openTenancy(long epochFloor) {
     var terms = OpenTenancy.newBuilder().setLengthMillis(3_600_000).setEpochFloor(epochFloor);
     // No host may ask for so long a tenancy, so it is put straight into the log.
     Command.Builder open = Command.newBuilder().setHost("host").setOpen(terms);
@@ -133,14 +133,14 @@ public final class LoneShard {
   }
 
   /** Claims the object, and gives the commit its epoch and its sequence number. */
-  void write(String object, ProtoCommit.Builder commit) {
+  public void write(String object, ProtoCommit.Builder commit) {
     Lease lease = claim(object);
     commit.setEpoch(lease.getEpoch()).setSequence(lease.getSequence() + 1);
     send(ProtoOperation.newBuilder().setObject(object).setCommit(commit));
   }
 
   /** The same for several commits in one batch. */
-  void writeAll(String object, List<ProtoCommit.Builder> commits) {
+  public void writeAll(String object, List<ProtoCommit.Builder> commits) {
     Lease lease = claim(object);
     long sequence = lease.getSequence();
     ProtoBatch.Builder batch = ProtoBatch.newBuilder().setTenancy(tenancy).setNumber(++batches);

@@ -2,6 +2,7 @@ package io.tenure.store.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.store.shard.ledger.MoveRules;
 import io.tenure.wire.Lease;
 import io.tenure.wire.MovePiece;
 import io.tenure.wire.MoveVerdict;

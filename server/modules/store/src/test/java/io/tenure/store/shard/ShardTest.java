@@ -16,6 +16,8 @@ import io.tenure.legacy.ProtoBatch;
 import io.tenure.legacy.ProtoCommit;
 import io.tenure.legacy.ProtoOperation;
 import io.tenure.loop.ManualLoop;
+import io.tenure.store.shard.rows.Rows;
+import io.tenure.store.shard.state.Contents;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;

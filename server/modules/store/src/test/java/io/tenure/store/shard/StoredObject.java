@@ -3,6 +3,8 @@ package io.tenure.store.shard;
 import io.tenure.kv.MemoryTable;
 import io.tenure.legacy.OldCommits;
 import io.tenure.legacy.ProtoCommit;
+import io.tenure.store.shard.state.Contents;
+import io.tenure.store.shard.state.StateRows;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Load;
@@ -21,7 +23,7 @@ public final class StoredObject {
     table.commit(table.appliedIndex() + 1);
   }
 
-  void write(ProtoCommit commit) {
+  public void write(ProtoCommit commit) {
     write(OldCommits.upgraded(commit));
   }
 
@@ -29,11 +31,11 @@ public final class StoredObject {
     return contents.load(OBJECT, lease.build(), load);
   }
 
-  Page inLease() {
+  public Page inLease() {
     return StateRows.inLease(lease.build());
   }
 
-  int rows() {
+  public int rows() {
     return table.size();
   }
 }

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.tenure.group.Records;
 import io.tenure.kv.Snapshot;
 import io.tenure.kv.Table;
+import io.tenure.store.shard.rows.RowKey;
+import io.tenure.store.shard.rows.Rows;
 import io.tenure.wire.Lease;
 import io.tenure.wire.ShareTable;
 import io.tenure.wire.ShareTables;

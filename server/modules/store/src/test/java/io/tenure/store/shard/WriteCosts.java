@@ -9,6 +9,8 @@ import io.tenure.kv.RocksTable;
 import io.tenure.legacy.ProtoBatch;
 import io.tenure.legacy.ProtoCommit;
 import io.tenure.legacy.ProtoOperation;
+import io.tenure.store.shard.ledger.Ledger;
+import io.tenure.store.shard.state.Contents;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult.Verdict;
 import io.tenure.wire.Batches;

@@ -1,0 +1,113 @@
+package io.tenure.store.shard.ledger;
+
+import com.google.protobuf.ByteString;
+import io.tenure.group.Records;
+import io.tenure.kv.Table;
+import io.tenure.store.shard.keys.KeyRecords;
+import io.tenure.store.shard.rows.RowKey;
+import io.tenure.store.shard.rows.Rows;
+import io.tenure.wire.KeyRecord;
+import io.tenure.wire.Keys;
+import io.tenure.wire.ObjectPiece;
+import io.tenure.wire.PurgeCommand;
+import io.tenure.wire.PurgeCommandOrBuilder;
+import io.tenure.wire.PurgeState;
+import io.tenure.wire.Status;
+
+/** What the log's commands for purges do. No rule reads a clock or the map. */
+public final class PurgeRules {
+  private final Table table;
+  private final KeyRecords keys;
+  private PurgeState state;
+  private PurgeCommand lastApplied = PurgeCommand.getDefaultInstance();
+
+  PurgeRules(Table table, KeyRecords keys) {
+    this.table = table;
+    this.keys = keys;
+    this.state = Records.parse(PurgeState.parser(), table.get(Rows.purgeState()));
+  }
+
+  public PurgeState state() {
+    return state;
+  }
+
+  /** For a leader that has one command at a time on its way. */
+  public boolean hasApplied(PurgeCommandOrBuilder command) {
+    return lastApplied.getTerm() == command.getTerm()
+        && lastApplied.getNumber() == command.getNumber();
+  }
+
+  public void apply(PurgeCommand command) {
+    command.getWithdrawnList().forEach(row -> withdraw(row.toByteArray()));
+    command.getAdoptedList().forEach(this::adopt);
+    if (command.getEnd().getRound() > state.getRound()) {
+      save(command.getEnd().toBuilder().setArchivedRound(state.getArchivedRound()));
+    }
+    if (command.getArchivedRound() > state.getArchivedRound()) {
+      save(state.toBuilder().setArchivedRound(command.getArchivedRound()));
+    }
+    if (command.getNumber() > 0) {
+      lastApplied =
+          PurgeCommand.newBuilder()
+              .setTerm(command.getTerm())
+              .setNumber(command.getNumber())
+              .build();
+    }
+  }
+
+  private void save(PurgeState.Builder next) {
+    state = next.build();
+    table.put(Rows.purgeState(), state.toByteArray());
+  }
+
+  /**
+   * The key is refused as expired from now on. For an opaque key its mark sees to that. A UUIDv7
+   * has none, and keeps its row unless its call has had no effect.
+   */
+  private void withdraw(byte[] row) {
+    byte[] stored = table.get(row);
+    if (stored == null) {
+      return;
+    }
+    KeyRecord record = Records.parse(KeyRecord.parser(), stored);
+    boolean isOfTimedKey = RowKey.of(row) instanceof RowKey.KeyResultRow it && it.isOfTimedKey();
+    if (isOfTimedKey && !hadNoEffect(record)) {
+      table.put(row, withdrawal().toByteArray());
+    } else {
+      table.put(table.newRow().add(row));
+    }
+  }
+
+  public static boolean hadNoEffect(KeyRecord record) {
+    return Keys.leavesKeyFree(record.getStatus())
+        && !record.getMayHaveChangedOthers()
+        && record.getFiledMillis() == 0;
+  }
+
+  /** What is stored in place of a UUIDv7's result. */
+  public static ByteString withdrawal() {
+    return KeyRecord.newBuilder()
+        .setStatus(Status.KEY_EXPIRED)
+        .setIsWithdrawn(true)
+        .build()
+        .toByteString();
+  }
+
+  /** This shard may have had a later attempt under the key, but none after a final result. */
+  private void adopt(ObjectPiece.Row left) {
+    byte[] row = left.getKey().toByteArray();
+    byte[] own = table.get(row);
+    if (RowKey.of(row) instanceof RowKey.KeyResultRow result
+        && (own == null || (leavesKeyFree(own) && !leavesKeyFree(left.getValue().toByteArray())))) {
+      keys.adoptResult(result.millis(), row, left.getValue().toByteArray());
+    }
+  }
+
+  private static boolean leavesKeyFree(byte[] record) {
+    return Keys.leavesKeyFree(Records.parse(KeyRecord.parser(), record).getStatus());
+  }
+
+  public static boolean isWithdrawn(ByteString record) {
+    return Records.parse(KeyRecord.parser(), record).getIsWithdrawn();
+  }
+}
