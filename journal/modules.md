@@ -26,3 +26,11 @@ These are single runs on four cores of a busy machine.
 Run module by module in two JVMs, the modules' timed tests took 469 s, although their classes' times add up to 2 × 391 s. One JVM waits for the other at the end of each module. So the stage `timed` runs them all in the node's JVMs, through the profile `pooled`. The modules' other tests have the stage `units`, beside the simulation.
 
 Maven compiles a module again only if one that it uses has changed in the same run. After a build that was cut short, a later module could thus keep an old constant. `./tenure build` therefore compiles everything after such a build.
+
+## The shard's packages
+
+`store.shard` had over 90 files side by side. They are now in 13 packages, which form layers: rows, then leases, keys and state, then the ledger, then the leader's duties. The price is that over 500 declarations became public, among them some 30 fields. Only backups and the node can see the module.
+
+`HomeAudit` is in `store.shard.legacy`, and not in the module `legacy`, because it works on a live shard's moves and they ask it in turn.
+
+`TurnRunner`, `CallingTurn`, `Turn` and `Socket` are not split. Each still has 650 to 830 lines.

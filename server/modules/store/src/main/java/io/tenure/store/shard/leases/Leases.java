@@ -79,7 +79,7 @@ public final class Leases {
   }
 
   /** The same, but only its {@link OpenLease#standing}. */
-  Lease keepStanding(String object) {
+  public Lease keepStanding(String object) {
     glanced.key.set(object);
     if (!cache.tryToLoad(glanced)) {
       byte[] stored = keep(glanced.key, table.get(rowOf(glanced.key)));

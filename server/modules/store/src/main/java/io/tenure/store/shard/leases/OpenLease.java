@@ -220,7 +220,7 @@ public final class OpenLease {
    * All that decides who may have the lease: its tenancy, epoch and sequence, and the fields that
    * are kept encoded, which few leases have. It costs a fraction of the whole message.
    */
-  Lease standing() {
+  public Lease standing() {
     Lease rare =
         othersBytes == 0
             ? Lease.getDefaultInstance()
@@ -228,7 +228,7 @@ public final class OpenLease {
     return rare.toBuilder().setTenancy(tenancy).setEpoch(epoch).setSequence(sequence).build();
   }
 
-  Lease toMessage() {
+  public Lease toMessage() {
     Row encoded = new Row().beginValue();
     addTo(encoded);
     return Records.parse(Lease.parser(), encoded.copyOfValue());

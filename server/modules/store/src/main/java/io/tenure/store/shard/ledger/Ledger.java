@@ -305,12 +305,12 @@ public final class Ledger {
   }
 
   /** Whether the tenancy's claim is certain to win, so that it may start the object beforehand. */
-  boolean isInheritedBy(TenancyRecord tenancy, String object, Lease lease) {
+  public boolean isInheritedBy(TenancyRecord tenancy, String object, Lease lease) {
     return heirs.mayLookAt(object, tenancy.getId()) && inherits(tenancy, object, lease);
   }
 
   /** The lease as the tenancy's claim will leave it, if that wins. Any thread may call this. */
-  static ClaimResult.Builder grantTo(TenancyRecord tenancy, String object, Lease lease) {
+  public static ClaimResult.Builder grantTo(TenancyRecord tenancy, String object, Lease lease) {
     Lease.Builder claimed =
         lease.toBuilder().setTenancy(tenancy.getId()).setEpoch(nextEpoch(lease, tenancy));
     return ClaimResult.newBuilder().setObject(object).setLease(claimed.clearSmallState());

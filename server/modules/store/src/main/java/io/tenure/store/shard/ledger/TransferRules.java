@@ -129,7 +129,7 @@ public final class TransferRules {
   }
 
   /** To whoever asks, an arriving object looks like one that is arriving in a move of its own. */
-  Lease shown(Lease lease) {
+  public Lease shown(Lease lease) {
     if (!isArriving(lease)) {
       return lease;
     }
