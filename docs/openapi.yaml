@@ -515,6 +515,7 @@ paths:
                 type: object
                 properties:
                   round: {type: integer, description: The round of their purge.}
+                  empty: {type: array, items: {type: string}, description: "Those that had no state: they are misspelt, or were deleted before."}
                   unfinished: {type: array, items: {type: string}, description: "Those that keep messages, effects, calls or raw sockets that are under way."}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/erasures/{round}:

@@ -10,7 +10,7 @@ public final class Methods {
   /**
    * The same, and also drops its dead letters and its reasons for refusing messages and sockets,
    * and bars the restore of any earlier state. The result counts its erasures, and says whether it
-   * still has unfinished work with other objects, whose records stay.
+   * had no state, and whether it still has unfinished work with other objects, whose records stay.
    */
   public static final String ERASE = "erase()";
 

@@ -1,23 +1,24 @@
 package io.tenure.wire;
 
+import java.util.List;
 import java.util.stream.Stream;
 
 /** What stores' {@link ScrubReport}s mean for a purge. */
 public final class Scrubs {
   private Scrubs() {}
 
-  /** The ids of the stores that have to be clean before the jurisdiction holds. */
-  public static Stream<String> storesOutside(
-      ClusterMapOrBuilder map, JurisdictionOrBuilder jurisdiction) {
+  /**
+   * The stores that a purge waits for. Those within a jurisdiction count too, since their replicas
+   * of other shards could give old files to a store outside.
+   */
+  public static Stream<NodeInfo> stores(ClusterMapOrBuilder map) {
     return map.getNodesList().stream()
         .filter(node -> node.getRolesList().contains(Role.STORE))
-        .filter(node -> node.getState() != NodeInfo.State.REMOVED)
-        .filter(node -> !jurisdiction.getRegionsList().contains(node.getRegion()))
-        .map(NodeInfo::getId);
+        .filter(node -> node.getState() != NodeInfo.State.REMOVED);
   }
 
-  /** Whether the store can have nothing that this round of purges has removed. */
-  public static boolean isClean(ScrubReport store, long round) {
-    return store.getRound() >= round && store.getSetAsideCount() == 0;
+  /** No replica reads such folders, so they may stay within the regions. */
+  public static boolean hasSetAsideOutside(List<String> regions, NodeInfo store, ScrubReport said) {
+    return said.getSetAsideCount() > 0 && !regions.contains(store.getRegion());
   }
 }

@@ -161,7 +161,7 @@ final class Contact {
   String sendUntilAnswered(String verb, String path, byte[] body)
       throws Failure, InterruptedException {
     long begunNanos = System.nanoTime();
-    for (; ; Thread.sleep(PAUSE)) {
+    for (String said = ""; ; Thread.sleep(PAUSE)) {
       try {
         return send(verb, path, body);
       } catch (Failure e) {
@@ -172,6 +172,9 @@ final class Contact {
             || wasNeverThere
             || System.nanoTime() - begunNanos > PATIENCE.toNanos()) {
           throw e;
+        } else if (!said.equals(e.getMessage())) {
+          said = e.getMessage();
+          System.err.println("Trying again: " + said);
         }
       }
     }

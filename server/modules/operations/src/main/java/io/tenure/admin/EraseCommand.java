@@ -1,7 +1,7 @@
 package io.tenure.admin;
 
-import java.io.IOException;
-import java.nio.file.Files;
+import static io.tenure.admin.ErasureNames.MOST_PER_REQUEST;
+
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,7 +28,6 @@ import tools.jackson.databind.json.JsonMapper;
     },
     footer = "Exits with 1 if it names something that it could not reach.")
 public final class EraseCommand implements Callable<Integer> {
-  public static final int MOST_PER_REQUEST = 200;
 
   private static final Duration POLL = Duration.ofMillis(500);
 
@@ -44,9 +44,8 @@ public final class EraseCommand implements Callable<Integer> {
       description = "A file with a further object on each line.")
   Path file;
 
-  // Saves waiting for the stores. Off so that an exit code of 0 means that the data is gone. Give
-  // it
-  // in a script that erases often. The wait is timed in journal/erasure.md.
+  // Saves waiting for the stores. Off so that an exit code of 0 means that the data is gone.
+  // Give it in a script that erases often. The wait is timed in journal/erasure.md.
   @Option(
       names = "--no-wait",
       description = "Returns once the objects are deleted. The rest goes on by itself.")
@@ -60,19 +59,25 @@ public final class EraseCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     try {
       List<String> objects = objects();
-      List<String> unfinished = erase(objects);
-      System.out.printf("Deleted %s.%n", Words.counted(objects.size(), "object"));
+      List<String> empty = new ArrayList<>();
+      List<String> unfinished = erase(objects, empty::add);
+      System.out.printf("Deleted %s.%n", Words.counted(objects.size() - empty.size(), "object"));
+      if (!empty.isEmpty()) {
+        System.out.println(
+            "These had no state. Whatever is left of them is erased too, but check their spelling unless they were deleted before:");
+        empty.forEach(it -> System.out.println("- " + ErasureNames.quoted(it)));
+      }
       for (Duration pause : PAUSES_FOR_UNFINISHED_WORK) {
         if (!unfinished.isEmpty()) {
           Thread.sleep(pause);
-          unfinished = erase(unfinished);
+          unfinished = erase(unfinished, _ -> {});
         }
       }
       List<String> unreached = new ArrayList<>(noWait ? List.of() : awaitEnd());
       for (String object : unfinished) {
         unreached.add(
             "%s still has messages, effects, calls or raw sockets under way, and keeps their contents. Erase it again once they have ended. If it has had messages from over 4,096 objects, its reasons for refusing some may stay."
-                .formatted(object.replaceAll("\\p{Cntrl}", "?")));
+                .formatted(ErasureNames.quoted(object)));
       }
       return report(unreached);
     } catch (Contact.Failure e) {
@@ -83,25 +88,25 @@ public final class EraseCommand implements Callable<Integer> {
 
   /** All are checked first, so that a mistake in a long list erases nothing. */
   private List<String> objects() throws Contact.Failure {
-    List<String> all = new ArrayList<>(named);
-    try {
-      if (file != null) {
-        Files.readAllLines(file).stream().filter(line -> !line.isEmpty()).forEach(all::add);
+    for (String object : named) {
+      Optional<String> objection = ErasureNames.objectionTo(object);
+      if (objection.isPresent()) {
+        throw new Contact.Failure(objection.get() + ", unlike " + ErasureNames.quoted(object));
       }
-    } catch (IOException e) {
-      throw new Contact.Failure("cannot read %s: %s".formatted(file, e));
     }
-    Optional<String> mistake = all.stream().filter(it -> !it.matches("(?s)[^/]+/.+")).findFirst();
-    if (all.isEmpty() || mistake.isPresent()) {
-      throw new Contact.Failure(
-          "name each object as TYPE/NAME"
-              + mistake.map(it -> ", and not as '" + it + "'").orElse(""));
+    List<String> all = new ArrayList<>(named);
+    if (file != null) {
+      all.addAll(ErasureNames.readFrom(file));
+    }
+    if (all.isEmpty()) {
+      throw new Contact.Failure("name at least one object, as TYPE/NAME");
     }
     return all.stream().distinct().toList();
   }
 
   /** Returns those that have unfinished work. */
-  private List<String> erase(List<String> objects) throws Contact.Failure, InterruptedException {
+  private List<String> erase(List<String> objects, Consumer<String> onEmpty)
+      throws Contact.Failure, InterruptedException {
     List<String> unfinished = new ArrayList<>();
     for (int from = 0; from < objects.size(); from += MOST_PER_REQUEST) {
       List<String> some = objects.subList(from, Math.min(objects.size(), from + MOST_PER_REQUEST));
@@ -109,6 +114,7 @@ public final class EraseCommand implements Callable<Integer> {
       JsonNode answer =
           JsonMapper.shared().readTree(contact.sendUntilAnswered("POST", "erasures", body));
       round = Math.max(round, answer.path("round").asLong());
+      answer.path("empty").forEach(it -> onEmpty.accept(it.asString()));
       answer.path("unfinished").forEach(it -> unfinished.add(it.asString()));
     }
     return unfinished;

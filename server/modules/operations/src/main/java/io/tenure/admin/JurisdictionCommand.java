@@ -43,6 +43,10 @@ public final class JurisdictionCommand {
       String path =
           "jurisdictions/%s%s?regions=%s%s"
               .formatted(Contact.escaped(name), suffix, Contact.escaped(regions), moreQuery);
+      if (contact.clusterId().isEmpty()) {
+        throw new Contact.Failure(
+            "that node has joined no cluster yet. A new one needs ./tenure init first, even if it awaits a restore");
+      }
       contact.sendUntilAnswered("POST", path, new byte[0]);
     }
   }

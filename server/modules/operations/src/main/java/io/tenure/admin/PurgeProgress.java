@@ -4,6 +4,7 @@ import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
 import io.tenure.wire.Jurisdiction;
+import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Overview;
 import io.tenure.wire.Overview.Sighting;
 import io.tenure.wire.PurgeReport;
@@ -60,24 +61,27 @@ final class PurgeProgress {
   }
 
   private String describeClearing(Jurisdiction jurisdiction) {
-    ErasureStatus status =
-        statusOf(jurisdiction.getPurgeRound(), Scrubs.storesOutside(map, jurisdiction).toList());
+    ErasureStatus status = statusOf(jurisdiction.getPurgeRound(), jurisdiction.getRegionsList());
     return Stream.concat(Stream.ofNullable(status.waitingFor()), status.unreached().stream())
         .reduce((one, other) -> one + " " + other)
         .orElse("Its old copies have just been cleared.");
   }
 
   ErasureStatus statusOf(long round) {
-    return statusOf(round, Scrubs.storesOutside(map, Jurisdiction.getDefaultInstance()).toList());
+    return statusOf(round, List.of());
   }
 
   /** A store that has been quiet for only a moment is waited for. */
-  private ErasureStatus statusOf(long round, List<String> stores) {
+  private ErasureStatus statusOf(long round, List<String> allowedRegions) {
+    List<String> stores = Scrubs.stores(map).map(NodeInfo::getId).toList();
     List<String> silent = stores.stream().filter(this::isSilent).toList();
     List<String> busy =
         stores.stream().filter(it -> !isSilent(it) && scrubsOf(it).getRound() < round).toList();
     List<String> keeping =
-        stores.stream().filter(it -> scrubsOf(it).getSetAsideCount() > 0).toList();
+        Scrubs.stores(map)
+            .filter(it -> Scrubs.hasSetAsideOutside(allowedRegions, it, scrubsOf(it.getId())))
+            .map(NodeInfo::getId)
+            .toList();
     return new ErasureStatus(
         waitOfShards(round)
             .or(() -> sentence("Stores that are still rewriting their files: %s.", busy))

@@ -100,11 +100,14 @@ class ErasureTest {
     operator.run(0, "backup", before);
 
     try (var others = new Posters("", "load", List.of(edge(), edge()))) {
-      Program erasing = operator.begin("erase", "patient/" + ann.name(), "patient/specialist");
-      Patience.await("the deletion").until(() -> erasing.output().contains("Deleted 2 objects"));
+      Program erasing =
+          operator.begin("erase", "patient/" + ann.name(), "patient/specialist", "patient/an");
+      Patience.await("the deletion").until(() -> erasing.output().contains("Deleted "));
       cluster.node("b-node-1").kill();
       cluster.restartTheDead();
-      assertThat(Operator.finish(erasing, 0)).contains("Erased from every store");
+      assertThat(Operator.finish(erasing, 0))
+          .contains("had no state", "- 'patient/an'", "Erased from every store")
+          .doesNotContain(ann.name());
       assertThat(TextSearch.filesWith(GONE, List.of(cluster.folder()))).isEmpty();
       others.finish();
       others.assertEachAppliedOnce(edge());

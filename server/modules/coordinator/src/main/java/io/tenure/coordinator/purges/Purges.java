@@ -40,8 +40,11 @@ public final class Purges {
     this.census = census;
   }
 
-  public static boolean forbidTransfers(ClusterMapOrBuilder map) {
-    return map.getPurgesList().stream().anyMatch(it -> it.getRound() > map.getEndedPurgeRound())
+  /** The plan that ends a round may order transfers, so that the two take turns. */
+  public static boolean forbidTransfers(ClusterMapOrBuilder map, ClusterMap present) {
+    long ended = map.getEndedPurgeRound();
+    return (ended == present.getEndedPurgeRound()
+            && map.getPurgesList().stream().anyMatch(it -> it.getRound() > ended))
         || map.getJurisdictionsList().stream()
             .anyMatch(it -> it.getStageValue() < Stage.CLEARING_VALUE);
   }
@@ -130,13 +133,22 @@ public final class Purges {
         .allMatch(said -> !said.isEmpty() && said.stream().allMatch(what));
   }
 
-  /** A silent store outside may have a copy, and is waited for until it is back or removed. */
+  /** A silent store may have a copy, and is waited for until it is back or removed. */
   private boolean isCleared(Jurisdiction.Builder jurisdiction) {
     long round = jurisdiction.getPurgeRound();
     return map.getPurgesList().stream().noneMatch(it -> it.getRound() <= round)
-        && Scrubs.storesOutside(map, jurisdiction)
-            .map(store -> census.freshReportOf(store).map(it -> it.getVitals().getScrubs()))
-            .allMatch(said -> said.filter(it -> Scrubs.isClean(it, round)).isPresent());
+        && Scrubs.stores(map)
+            .allMatch(
+                store ->
+                    census
+                        .freshReportOf(store.getId())
+                        .map(it -> it.getVitals().getScrubs())
+                        .filter(it -> it.getRound() >= round)
+                        .filter(
+                            it ->
+                                !Scrubs.hasSetAsideOutside(
+                                    jurisdiction.getRegionsList(), store, it))
+                        .isPresent());
   }
 
   private Stream<Report> livingReports() {

@@ -170,7 +170,7 @@ public final class SharePlanner {
       budget =
           Math.max(TRANSFERS_IN_A_SMALL_CLUSTER, stores / STORES_PER_TRANSFER)
               - reports.keySet().stream().filter(it -> shards.get(it).hasTransfer()).count();
-      if (Purges.forbidTransfers(map)) {
+      if (Purges.forbidTransfers(map, layout.map())) {
         budget = 0;
       }
       for (Transfer wished : wishes.standing(layout, nowNanos)) {

@@ -24,6 +24,7 @@ import io.tenure.runtime.Outcome;
 import io.tenure.runtime.SqlEngine;
 import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.wire.Call;
+import io.tenure.wire.KeyRange;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Methods;
 import io.tenure.wire.Reply;
@@ -342,6 +343,9 @@ public sealed interface Work {
   record Erase() implements Work {
     @Override
     public Start prepare(Request request, Activation activation, Turn turn) {
+      KeyRange state = Turn.DELETABLE_KEYS;
+      boolean isEmpty =
+          turn.range(state.getFrom(), state.getTo(), 1, /* downwards= */ false).isEmpty();
       boolean isFinished = !UnfinishedWork.isIn(turn);
       var _ = new Delete().prepare(request, activation, turn);
       new DeadLetterRows(turn).removeAll();
@@ -350,6 +354,8 @@ public sealed interface Work {
       String result =
           "{\"erasures\":"
               + new RestoreRows(turn).noteErasure()
+              + ",\"empty\":"
+              + isEmpty
               + ",\"unfinished\":"
               + !isFinished
               + "}";

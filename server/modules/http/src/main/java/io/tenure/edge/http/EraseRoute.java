@@ -1,11 +1,10 @@
 package io.tenure.edge.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import io.tenure.admin.ClusterControls;
-import io.tenure.admin.EraseCommand;
+import io.tenure.admin.ErasureNames;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Lane;
@@ -15,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
@@ -72,11 +72,15 @@ record EraseRoute(ClusterControls cluster, HttpConnection client) {
 
   private CompletableFuture<EncodedResponse> purge(Map<String, CompletableFuture<Result>> results) {
     List<String> unfinished = new ArrayList<>();
+    List<String> empty = new ArrayList<>();
     Map<String, Long> erasures = new LinkedHashMap<>();
     results.forEach(
         (object, result) -> {
           JsonNode said = JsonMapper.shared().readTree(result.join().value().toStringUtf8());
           erasures.put(object, said.path("erasures").asLong());
+          if (said.path("empty").asBoolean()) {
+            empty.add(object);
+          }
           if (said.path("unfinished").asBoolean()) {
             unfinished.add(object);
           }
@@ -86,7 +90,9 @@ record EraseRoute(ClusterControls cluster, HttpConnection client) {
         .thenApply(
             round ->
                 round.isPresent()
-                    ? Responses.json(Map.of("round", round.getAsLong(), "unfinished", unfinished))
+                    ? Responses.json(
+                        Map.of(
+                            "round", round.getAsLong(), "empty", empty, "unfinished", unfinished))
                     : late(
                         "the objects are deleted, but no coordinator could order their purge yet; ask again"));
   }
@@ -98,17 +104,18 @@ record EraseRoute(ClusterControls cluster, HttpConnection client) {
     } catch (JacksonException _) {
       throw Refusal.badRequest("the body is not JSON");
     }
-    if (!listed.isArray() || listed.isEmpty() || listed.size() > EraseCommand.MOST_PER_REQUEST) {
+    if (!listed.isArray() || listed.isEmpty() || listed.size() > ErasureNames.MOST_PER_REQUEST) {
       throw Refusal.badRequest(
-          "'objects' must list 1 to %d objects".formatted(EraseCommand.MOST_PER_REQUEST));
+          "'objects' must list 1 to %d objects".formatted(ErasureNames.MOST_PER_REQUEST));
     }
     Set<String> objects = new LinkedHashSet<>();
     for (JsonNode each : listed) {
-      String[] parts = each.stringValueOpt().orElse("").split("/", 2);
-      if (parts.length < 2 || !UTF_8.newEncoder().canEncode(parts[1])) {
-        throw Refusal.badRequest("an object is given as TYPE/NAME");
+      String object = each.stringValueOpt().orElse("");
+      Optional<String> objection = ErasureNames.objectionTo(object);
+      if (objection.isPresent()) {
+        throw Refusal.badRequest(objection.get());
       }
-      objects.add(Inputs.type(parts[0]) + "/" + Inputs.name(parts[1]));
+      objects.add(object);
     }
     return objects;
   }

@@ -135,11 +135,15 @@ final class PurgeRound implements AutoCloseable {
     return new ShareScan(parts, ShareTables.all(), List.of(Rows.KEY_RESULT), isWanted);
   }
 
-  /** A move has taken the results of opaque keys along. */
+  /**
+   * A move has taken the results of opaque keys along. Those that this round erases stay here,
+   * since their new shard may have looked for them already.
+   */
   private void handOn(List<ShareScan.Row> rows) {
     List<ObjectPiece.Row> left =
         rows.stream()
             .filter(row -> row.key() instanceof RowKey.KeyResultRow it && it.isOfTimedKey())
+            .filter(row -> !isFromBeforeErasure(row))
             .map(ShareScan.Row::contents)
             .filter(row -> !PurgeRules.isWithdrawn(row.getValue()))
             .map(
@@ -175,8 +179,9 @@ final class PurgeRound implements AutoCloseable {
   }
 
   private boolean isFromBeforeErasure(ShareScan.Row row) {
-    KeyRecord record = Records.parse(KeyRecord.parser(), row.contents().getValue());
-    return record.getErasures() < erased.get(row.key().object());
+    Long erasures = erased.get(row.key().object());
+    return erasures != null
+        && Records.parse(KeyRecord.parser(), row.contents().getValue()).getErasures() < erasures;
   }
 
   private void propose(PurgeCommand next) {
