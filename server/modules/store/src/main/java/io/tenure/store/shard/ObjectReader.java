@@ -22,8 +22,11 @@ import java.util.function.BiConsumer;
 /**
  * Reads one object's rows from a snapshot, a page at a time, on a reader thread. It leaves out the
  * results of UUIDv7 keys, which are sorted by time and so cannot be found by object.
+ *
+ * @param erasures how often the object has been erased. Results from before the last time are left
+ *     out, since the purge may have been through the shard that they would go to
  */
-record ObjectReader(Table table, Snapshot snapshot, String object) {
+record ObjectReader(Table table, Snapshot snapshot, String object, long erasures) {
   private static final long MOST_SEARCHED_BYTES = 4 << 20;
 
   /** {@code next} is where the following page begins, or null after the last. */
@@ -97,7 +100,7 @@ record ObjectReader(Table table, Snapshot snapshot, String object) {
           (row, result) -> {
             KeyRecord stored = Records.parse(KeyRecord.parser(), result);
             long filedMillis = HashedKeys.filedMillis(periodMillis, stored);
-            if (filedMillis >= clock.getHorizonMillis()) {
+            if (filedMillis >= clock.getHorizonMillis() && stored.getErasures() >= erasures) {
               page.add(
                   OpaqueKey.newBuilder()
                       .setHash(RowKey.hashIn(row))
@@ -116,8 +119,10 @@ record ObjectReader(Table table, Snapshot snapshot, String object) {
     OpaqueKey.Builder opaque =
         OpaqueKey.newBuilder().setKey(key).setAgeMillis(Math.max(0, nowMillis - filedMillis));
     byte[] result = table.get(Rows.markedKeyResult(filedMillis, object, key));
-    return (result == null ? opaque : opaque.setResult(UnsafeByteOperations.unsafeWrap(result)))
-        .build();
+    if (result != null && Records.parse(KeyRecord.parser(), result).getErasures() >= erasures) {
+      opaque.setResult(UnsafeByteOperations.unsafeWrap(result));
+    }
+    return opaque.build();
   }
 
   private final class Gathering {

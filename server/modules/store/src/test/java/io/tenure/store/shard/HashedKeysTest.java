@@ -61,6 +61,19 @@ class HashedKeysTest {
   }
 
   @Test
+  void anErasedObjectMovesBeforeItsPurge_onlyItsLaterResultsGoAlong() {
+    List<String> earlier = home.recordInBothFormats(1);
+    home.ledger.leases.put(OBJECT, home.ledger.lease(OBJECT).toBuilder().setErasures(1).build());
+    List<String> later = home.recordInBothFormats(1);
+    var target = new Home(new MemoryTable(), START_MILLIS);
+
+    home.moveTo(target);
+
+    target.assertRefuses(earlier);
+    target.assertAnswers(later);
+  }
+
+  @Test
   void entriesAreOfTheFirstFormat_nothingIsStoredThatAnOlderReleaseWouldMiss() {
     home.record(Formats.FIRST, "old", Status.OK);
 
@@ -214,7 +227,7 @@ class HashedKeysTest {
     void moveTo(Home target) {
       long move = ledger.lease(OBJECT).getMoves() + 1;
       Lease lease = ledger.lease(OBJECT).toBuilder().setMoves(move).build();
-      var reader = new ObjectReader(table, table.snapshot(), OBJECT);
+      var reader = new ObjectReader(table, table.snapshot(), OBJECT, lease.getErasures());
       int number = 0;
       for (byte[] from = {}; from != null; ) {
         ObjectReader.RowPage page = reader.read(from, nowMillis);

@@ -74,7 +74,7 @@ class LongPastTest {
 
     List<ExportPage> exported = shard.export();
     List<ObjectReader.RowPage> moved = new ArrayList<>();
-    var reader = new ObjectReader(table, table.snapshot(), OBJECT);
+    var reader = new ObjectReader(table, table.snapshot(), OBJECT, /* erasures= */ 0);
     for (byte[] from = {}; from != null; from = moved.getLast().next()) {
       moved.add(reader.read(from, 0));
     }

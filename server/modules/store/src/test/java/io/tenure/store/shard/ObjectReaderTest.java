@@ -16,7 +16,7 @@ class ObjectReaderTest {
         Rows.keyResult(0x9000, "counter/x", "00000000-9000-7000-8000-000000000000"), new byte[1]);
     table.commit(1);
 
-    var reader = new ObjectReader(table, table.snapshot(), "counter/x");
+    var reader = new ObjectReader(table, table.snapshot(), "counter/x", /* erasures= */ 0);
 
     assertThat(reader.firstKeyMillisFrom(1000)).isEqualTo(0x9000);
   }
