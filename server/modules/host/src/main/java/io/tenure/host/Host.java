@@ -301,6 +301,7 @@ public final class Host implements Receiver {
     switch (message) {
       case BatchResult result -> {
         shared.fence().heard(result);
+        shared.messaging().time.hear(result.getTime());
         residenceOf(result.getShard()).receive(result);
       }
       case ClaimAhead claim
@@ -313,6 +314,7 @@ public final class Host implements Receiver {
       case Answer answer -> {
         if (answer.hasLook()) {
           shared.fence().heard(answer.getLook());
+          shared.messaging().time.hear(answer.getLook().getTime());
         }
         shared.asker().answered(answer);
       }

@@ -4,24 +4,19 @@ import static java.time.ZoneOffset.UTC;
 import static java.time.temporal.ChronoUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
+import io.tenure.backup.Manifest.Source;
 import io.tenure.backup.storage.BackupStorage;
 import io.tenure.cluster.Layout;
+import io.tenure.wire.ClusterMap;
 import io.tenure.wire.ExportPage;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
 import io.tenure.wire.Jurisdiction;
-import io.tenure.wire.ObjectPiece;
 import io.tenure.wire.Question;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
-import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -36,10 +31,6 @@ final class BackupWriter {
   /** For all groups. A node closes connections that hold too much, which may be only 32 MiB. */
   private static final int MOST_DOWNLOADING_BYTES = 24 << 20;
 
-  /** A link that is fast enough carries all groups' files at once. */
-  private static final long MOST_UPLOADING_BYTES =
-      2L * GROUPS_AT_ONCE * FILES_AT_ONCE * Chunks.CHUNK_BYTES;
-
   private static final DateTimeFormatter ID_TIME =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'").withZone(UTC);
 
@@ -48,12 +39,11 @@ final class BackupWriter {
   private final Throttle throttle;
   private final Consumer<String> progress;
   private final TransferRoom downloads = new TransferRoom(MOST_DOWNLOADING_BYTES, System::nanoTime);
-  private final TransferRoom uploads =
-      new TransferRoom(MOST_UPLOADING_BYTES, TransferRoom.AIMED_WITH_STORAGE, System::nanoTime);
+
   private final Instant takenAt = Instant.now().truncatedTo(SECONDS);
   private final String id =
       "%s-%08x".formatted(ID_TIME.format(takenAt), ThreadLocalRandom.current().nextInt());
-  private final Map<String, BackupStorage> written = new ConcurrentHashMap<>();
+  private final ChunkWriter files;
 
   BackupWriter(
       ClusterClient cluster, BackupStorage storage, Throttle throttle, Consumer<String> progress) {
@@ -61,6 +51,7 @@ final class BackupWriter {
     this.storage = storage;
     this.throttle = throttle;
     this.progress = progress;
+    this.files = new ChunkWriter(storage, id);
   }
 
   Manifest write() throws BackupException, IOException, InterruptedException {
@@ -82,14 +73,14 @@ final class BackupWriter {
     List<Group> partitions = layout.groups(Group.Kind.PARTITION);
     List<Group> groups = Stream.concat(partitions.stream(), shards.stream()).toList();
     List<Manifest.Source> sources;
-    int format;
-    String idSecret;
+    ClusterMap.Builder described = layout.map().toBuilder();
+    ByteString idSecret;
     try (var snapshot = new ClusterSnapshot(cluster)) {
       snapshot.takeOfShards(shards);
       snapshot.takeOf(partitions);
       Layout afterSnapshots = cluster.currentLayout();
-      format = Formats.of(afterSnapshots.map().getFormat());
-      idSecret = HexFormat.of().formatHex(idSecretOf(afterSnapshots).toByteArray());
+      described.setFormat(afterSnapshots.map().getFormat());
+      idSecret = idSecretOf(afterSnapshots);
       // The snapshots may already show messages as delivered to a shard that has none.
       if (!idsOf(openShardsIn(afterSnapshots)).equals(idsOf(shards))) {
         throw BackupException.overtaken("a shard has only just opened or retired");
@@ -100,25 +91,14 @@ final class BackupWriter {
       progress.accept("Took snapshots of %d groups.".formatted(groups.size()));
       sources = Parallel.map(groups, GROUPS_AT_ONCE, it -> copy(it, snapshot, afterSnapshots));
     } catch (BackupException | IOException e) {
-      deleteWritten(e);
+      files.deleteWritten(e);
       throw e;
     }
-    var manifest =
-        new Manifest(
-            format,
-            id,
-            takenAt.toString(),
-            layout.map().getCluster(),
-            layout.map().getGeneration(),
-            idSecret,
-            layout.map().getRestore().getHasLostIdSecret(),
-            layout.map().getRestore().getAncestorsList(),
-            Manifest.retiredTermsIn(layout.map()),
-            sources);
+    Manifest manifest = Manifest.of(described.build(), idSecret, id, takenAt, sources);
     if (!storage.create(Manifest.FILE, manifest.encode())) {
       var refusal =
           new BackupException("another backup has taken this place meanwhile; name a new place");
-      deleteWritten(refusal);
+      files.deleteWritten(refusal);
       throw refusal;
     }
     return manifest;
@@ -134,54 +114,24 @@ final class BackupWriter {
 
   private Manifest.Source copy(Group group, ClusterSnapshot snapshot, Layout layout)
       throws BackupException, IOException, InterruptedException {
-    List<Manifest.Chunk> chunks = new ArrayList<>();
-    long objects = 0;
-    try (var pages = new PageFetcher(snapshot, group.getId(), throttle, downloads);
-        var files = new Pipeline<Manifest.Chunk>(FILES_AT_ONCE)) {
-      Optional<ExportPage> page = pages.next();
-      for (int number = 1; page.isPresent(); number++) {
-        List<ExportPage> gathered = new ArrayList<>();
-        for (long bytes = 0; page.isPresent() && bytes < Chunks.CHUNK_BYTES; page = pages.next()) {
-          gathered.add(withoutRetiredShards(page.get(), layout));
-          bytes += page.get().getSerializedSize();
-          objects += objectsIn(page.get());
-        }
-        if (files.isFull()) {
-          chunks.add(files.take());
-        }
-        files.start(number, it -> store(group, it, gathered));
-      }
-      while (!files.isEmpty()) {
-        chunks.add(files.take());
-      }
+    Source copied;
+    try (var pages = new PageFetcher(snapshot, group.getId(), throttle, downloads)) {
+      Source empty =
+          Source.of(
+              group, layout.map(), snapshot.logIndexOf(group.getId()), group.getRoundedTerm());
+      copied =
+          files
+              .write(
+                  empty,
+                  FILES_AT_ONCE,
+                  () -> pages.next().map(it -> withoutRetiredShards(it, layout)))
+              .source();
     }
     snapshot.release(group.getId());
-    boolean isShard = group.getKind() == Group.Kind.SHARD;
-    if (isShard) {
-      progress.accept("Copied shard %d: %d objects.".formatted(group.getId(), objects));
+    if (copied.isShard()) {
+      progress.accept("Copied shard %d: %d objects.".formatted(group.getId(), copied.objects()));
     }
-    String prefix =
-        layout
-            .jurisdictions()
-            .named(group.getJurisdiction())
-            .map(Jurisdiction::getPrefix)
-            .orElse("");
-    long logIndex = snapshot.logIndexOf(group.getId());
-    return new Manifest.Source(
-        group.getId(),
-        isShard,
-        group.getHome(),
-        logIndex,
-        group.getRoundedTerm(),
-        objects,
-        chunks,
-        group.getJurisdiction(),
-        prefix);
-  }
-
-  static long objectsIn(ExportPage page) {
-    return page.getHomesCount()
-        + page.getPiecesList().stream().filter(ObjectPiece::hasLease).count();
+    return copied;
   }
 
   /** A restore knows the regions only of those shards that the backup has. */
@@ -201,33 +151,5 @@ final class BackupWriter {
 
   private static List<Group> openShardsIn(Layout layout) {
     return layout.groups(Group.Kind.SHARD).stream().filter(Group::getFounded).toList();
-  }
-
-  private Manifest.Chunk store(Group group, int number, List<ExportPage> pages)
-      throws BackupException, IOException, InterruptedException {
-    String name = Manifest.fileOf(id, group.getId(), number);
-    ExportPage.Builder joined = ExportPage.newBuilder();
-    pages.forEach(joined::mergeFrom);
-    byte[] file = Chunks.compress(joined.clearNext().build().toByteArray());
-    BackupStorage place = StorageOptions.partFor(group.getJurisdiction(), storage);
-    return uploads.transfer(
-        file,
-        file.length,
-        it -> {
-          // A write that is interrupted may still have made the file.
-          written.put(name, place);
-          place.write(name, it);
-          return Chunks.describe(number, it);
-        });
-  }
-
-  private void deleteWritten(Exception cause) {
-    try {
-      for (Map.Entry<String, BackupStorage> file : written.entrySet()) {
-        file.getValue().delete(file.getKey());
-      }
-    } catch (IOException e) {
-      cause.addSuppressed(e);
-    }
   }
 }

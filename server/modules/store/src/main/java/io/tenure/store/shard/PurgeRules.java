@@ -68,17 +68,26 @@ final class PurgeRules {
     }
     KeyRecord record = Records.parse(KeyRecord.parser(), stored);
     boolean isOfTimedKey = RowKey.of(row) instanceof RowKey.KeyResultRow it && it.isOfTimedKey();
-    boolean hadNoEffect =
-        Keys.leavesKeyFree(record.getStatus())
-            && !record.getMayHaveChangedOthers()
-            && record.getFiledMillis() == 0;
-    if (isOfTimedKey && !hadNoEffect) {
-      KeyRecord.Builder mark =
-          KeyRecord.newBuilder().setStatus(Status.KEY_EXPIRED).setIsWithdrawn(true);
-      table.put(row, mark.build().toByteArray());
+    if (isOfTimedKey && !hadNoEffect(record)) {
+      table.put(row, withdrawal().toByteArray());
     } else {
       table.put(table.newRow().add(row));
     }
+  }
+
+  static boolean hadNoEffect(KeyRecord record) {
+    return Keys.leavesKeyFree(record.getStatus())
+        && !record.getMayHaveChangedOthers()
+        && record.getFiledMillis() == 0;
+  }
+
+  /** What is stored in place of a UUIDv7's result. */
+  static ByteString withdrawal() {
+    return KeyRecord.newBuilder()
+        .setStatus(Status.KEY_EXPIRED)
+        .setIsWithdrawn(true)
+        .build()
+        .toByteString();
   }
 
   /** This shard may have had a later attempt under the key, but none after a final result. */
