@@ -40,13 +40,16 @@ final class Border {
     return groups.jurisdictionOfShard(anyShard).equals(groups.jurisdictionOf(object));
   }
 
-  /** Whether a lease on this name would let a stranger begin here. */
+  /**
+   * Whether a lease on this name could let a stranger begin here. A freeze does not prevent that,
+   * since the move's abort may be on its way through the log ahead of the claim.
+   */
   boolean barsClaim(String object) {
     if (!isStranger(object)) {
       return false;
     }
     Lease lease = ledger.lease(object);
-    return lease.getSequence() == 0 && !MoveRules.isBlocked(lease);
+    return lease.getSequence() == 0 && lease.getMovedTo() == 0;
   }
 
   /** A move during a purge could bring results into a shard that has already looked for them. */

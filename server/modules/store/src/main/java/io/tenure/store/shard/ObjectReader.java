@@ -24,7 +24,7 @@ import java.util.function.BiConsumer;
  * results of UUIDv7 keys, which are sorted by time and so cannot be found by object.
  *
  * @param erasures how often the object has been erased. Results from before the last time are left
- *     out, since the purge may have been through the shard that they would go to
+ *     out, since the purge may end while they are on their way
  */
 record ObjectReader(Table table, Snapshot snapshot, String object, long erasures) {
   private static final long MOST_SEARCHED_BYTES = 4 << 20;

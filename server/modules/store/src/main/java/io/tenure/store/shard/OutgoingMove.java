@@ -84,9 +84,6 @@ final class OutgoingMove {
   /** The target, or the shard that has since taken the target's part of the object's share. */
   private int verdictShard;
 
-  /** The object's when the copy began. A later one ends the move, whose copy has erased data. */
-  private long erasures;
-
   private Step seenStep = Step.COPYING;
   private long progressNanos;
   private Step proposedStep;
@@ -104,7 +101,6 @@ final class OutgoingMove {
     pieces = moves.streamTo(target, this::piecesTaken, this::progressed);
     moves.askHeirToLetGo(id.object());
     Lease lease = moves.ledger.lease(id.object());
-    erasures = lease.getErasures();
     MovePiece.Builder first = MovePiece.newBuilder().setLease(lease.toByteString());
     if (ObjectReader.hasRows(lease)) {
       openReader();
@@ -137,7 +133,6 @@ final class OutgoingMove {
     } else if (phase == Phase.INHERITED || moves.nanoTime() - progressNanos > patienceNanos()) {
       propose(Step.ABORTED);
     } else if (moves.wasRefused(id)
-        || moves.ledger.lease(id.object()).getErasures() != erasures
         || (seenStep == Step.COPYING && moves.isTooBusy(id, commitBytes))) {
       propose(Step.ABORTED);
     } else if (phase == Phase.LAST_PIECE_SENT && pieces.isConfirmed()) {
@@ -397,7 +392,12 @@ final class OutgoingMove {
   }
 
   private void openReader() {
-    reader = new ObjectReader(moves.table(), moves.table().snapshot(), id.object(), erasures);
+    reader =
+        new ObjectReader(
+            moves.table(),
+            moves.table().snapshot(),
+            id.object(),
+            moves.ledger.lease(id.object()).getErasures());
   }
 
   private void closeReader() {

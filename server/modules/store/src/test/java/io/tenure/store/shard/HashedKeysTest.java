@@ -64,6 +64,7 @@ class HashedKeysTest {
   void anErasedObjectMovesBeforeItsPurge_onlyItsLaterResultsGoAlong() {
     List<String> earlier = home.recordInBothFormats(1);
     home.ledger.leases.put(OBJECT, home.ledger.lease(OBJECT).toBuilder().setErasures(1).build());
+    home.commit();
     List<String> later = home.recordInBothFormats(1);
     var target = new Home(new MemoryTable(), START_MILLIS);
 
