@@ -394,7 +394,12 @@ final class OutgoingMove {
   }
 
   private void openReader() {
-    reader = new ObjectReader(moves.table(), moves.table().snapshot(), id.object());
+    reader =
+        new ObjectReader(
+            moves.table(),
+            moves.table().snapshot(),
+            id.object(),
+            moves.ledger.lease(id.object()).getErasures());
   }
 
   private void closeReader() {
