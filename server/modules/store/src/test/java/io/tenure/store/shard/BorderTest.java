@@ -3,6 +3,10 @@ package io.tenure.store.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.kv.MemoryTable;
+import io.tenure.store.shard.leading.GroupLocator;
+import io.tenure.store.shard.ledger.Ledger;
+import io.tenure.store.shard.moves.Border;
+import io.tenure.store.shard.state.Contents;
 import io.tenure.wire.Lease;
 import io.tenure.wire.PurgeCommand;
 import io.tenure.wire.PurgeState;

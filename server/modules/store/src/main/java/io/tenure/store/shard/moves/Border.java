@@ -2,7 +2,6 @@ package io.tenure.store.shard.moves;
 
 import io.tenure.store.shard.leading.GroupLocator;
 import io.tenure.store.shard.ledger.Ledger;
-import io.tenure.store.shard.ledger.MoveRules;
 import io.tenure.wire.Lease;
 import io.tenure.wire.ObjectNames;
 
@@ -21,7 +20,7 @@ public final class Border {
   private final Ledger ledger;
   private final GroupLocator groups;
 
-  Border(int shard, Ledger ledger, GroupLocator groups) {
+  public Border(int shard, Ledger ledger, GroupLocator groups) {
     this.shard = shard;
     this.ledger = ledger;
     this.groups = groups;
@@ -47,7 +46,7 @@ public final class Border {
    * Whether a lease on this name could let a stranger begin here. A freeze does not prevent that,
    * since the move's abort may be on its way through the log ahead of the claim.
    */
-  boolean barsClaim(String object) {
+  public boolean barsClaim(String object) {
     if (!isStranger(object)) {
       return false;
     }

@@ -29,7 +29,7 @@ import java.util.function.BiConsumer;
  * @param erasures how often the object has been erased. Results from before the last time are left
  *     out, since the purge may end while they are on their way
  */
-record ObjectReader(Table table, Snapshot snapshot, String object, long erasures) {
+public record ObjectReader(Table table, Snapshot snapshot, String object, long erasures) {
   private static final long MOST_SEARCHED_BYTES = 4 << 20;
 
   /** {@code next} is where the following page begins, or null after the last. */
