@@ -3,6 +3,10 @@ package io.tenure.store.shard;
 import io.tenure.group.Machine;
 import io.tenure.group.Records;
 import io.tenure.group.Scans;
+import io.tenure.store.shard.leases.Reservations;
+import io.tenure.store.shard.ledger.Ledger;
+import io.tenure.store.shard.moves.HomeProofs;
+import io.tenure.store.shard.state.StateRows;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.FoundKey;
@@ -24,9 +28,9 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Answers an {@linkplain Heirs heir's} looks. A look brings all that a host needs to start many
- * objects: their leases, their state if that is small, and the results under the keys of the calls
- * that wait for them. It takes no log entry, so even a deposed leader may answer it.
+ * Answers an heir's looks. A look brings all that a host needs to start many objects: their leases,
+ * their state if that is small, and the results under the keys of the calls that wait for them. It
+ * takes no log entry, so even a deposed leader may answer it.
  *
  * <p>All of a shard's commits wait behind its loop, so the leases are read, decoded and made into
  * grants on another thread. The loop then only decides which of those hold, as of one commit.
