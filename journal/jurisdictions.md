@@ -16,6 +16,8 @@ Each jurisdiction is placed and staffed by its own counts. With common counts, a
 
 The first idea was to check in the directory. That misses generated names, which need no record, and may have any text in front. It also misses names that were given a home before the declaration and never written. So the shard checks, and moves an empty object on. That reuses the forwarding records that keep a name to one object.
 
+That check had a hole. It let a claim into the log if the empty object was frozen for its move, since a frozen lease is refused anyway. But with the jurisdiction down for 3 s, the move's abort could be in the log just ahead of the claim, and the object then lived outside. One run of `JurisdictionTest` failed so, and the archive's files showed the order. A check before the log may rely only on what no entry under way can undo, and that is the forwarding record.
+
 ## The results of keys
 
 A move leaves the results of UUIDv7 keys in the old shard for an hour, since they are filed by time. They may hold any data.

@@ -98,6 +98,11 @@ class ErasureTest {
     List<Call> admissions = admitAndMove();
     String before = folder.resolve("before").toString();
     operator.run(0, "backup", before);
+    Patience.await("the text in the archive")
+        .until(
+            () ->
+                !TextSearch.filesWith(GONE, List.of(cluster.folder().resolve("archive")))
+                    .isEmpty());
 
     try (var others = new Posters("", "load", List.of(edge(), edge()))) {
       Program erasing =

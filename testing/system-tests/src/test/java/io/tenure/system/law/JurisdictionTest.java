@@ -20,6 +20,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -53,7 +56,9 @@ class JurisdictionTest {
         var outside = new Posters("us/", OUTSIDE, edges)) {
       Map<Call, String> results = keyedResultsWithTheMark();
       inside.awaitMore(100);
-      assertThat(foundOutside(INSIDE)).isNotEmpty();
+      Patience.await("its text in the general archive")
+          .until(() -> !TextSearch.filesWith(INSIDE, List.of(archive())).isEmpty());
+      assertThat(foundOutside(INSIDE)).anyMatch(it -> !it.startsWith(archive()));
 
       Program declaring = operator.begin(DECLARE);
       Patience.await("objects on their way").until(() -> declaring.output().contains("brought in"));
@@ -90,9 +95,36 @@ class JurisdictionTest {
         assertThat(foundOutside(INSIDE)).isEmpty();
         assertThat(TextSearch.filesWith(OUTSIDE, List.of(fifth.folder()))).isNotEmpty();
         backsUpToAPlaceOfItsOwn();
+        itsPastIsCopiedOnlyWithinIt();
       }
       restoresOnlyIntoTheJurisdiction(inside);
     }
+  }
+
+  /** Each name leads to a shard in region a, whose moves are aborted while hosts keep claiming. */
+  @Test
+  void itsRegionsAreDown_noNewObjectBeginsOutside() {
+    operator.run(0, DECLARE);
+    List<Name> chats =
+        Stream.generate(() -> far.insist(Call.of("POST", "/v1/names").withKey(Keys.opaque())))
+            .map(reply -> new Name("chat", "eu/" + reply.value().get("name").asString()))
+            .limit(100)
+            .toList();
+    List<Node> two = List.of(cluster.node("c-node-1"), cluster.node("d-node-1"));
+    two.forEach(Node::freeze);
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Name chat : chats) {
+        threads.execute(() -> far.insist(post(chat, INSIDE).withKey(Keys.timed())));
+        Patience.letPass(Duration.ofMillis(10));
+      }
+      Patience.letPass(Duration.ofSeconds(8));
+      two.forEach(Node::thaw);
+    }
+    for (Name chat : chats) {
+      assertThat(far.insist(chat.get("history?limit=2")).value()).hasSize(1);
+      assertThat(cluster.admin().placementOf(chat).home()).isIn("b", "c", "d");
+    }
+    assertThat(foundOutside(INSIDE)).isEmpty();
   }
 
   @Test
@@ -155,6 +187,24 @@ class JurisdictionTest {
     assertThat(TextSearch.filesWith(INSIDE, List.of(folder.resolve("eu")))).isNotEmpty();
   }
 
+  private void itsPastIsCopiedOnlyWithinIt() {
+    Function<String, String[]> copyAs =
+        name ->
+            new String[] {
+              "restore",
+              archive().toString(),
+              "--place-of=eu=" + cluster.folder().resolve("archive-of/eu"),
+              "--at=latest",
+              "--object=chat/eu/from-e",
+              "--as=chat/" + name
+            };
+    assertThat(operator.run(1, copyAs.apply("us/copy"))).contains("the same jurisdiction");
+    operator.run(0, copyAs.apply("eu/copy"));
+    assertThat(far.insist(new Name("chat", "eu/copy").get("history?limit=1")).body())
+        .contains(INSIDE);
+    assertThat(foundOutside(INSIDE)).isEmpty();
+  }
+
   private void restoresOnlyIntoTheJurisdiction(Posters inside) {
     cluster.kill(cluster.nodes());
     try (Cluster next =
@@ -169,6 +219,10 @@ class JurisdictionTest {
     }
   }
 
+  private Path archive() {
+    return cluster.folder().resolve("archive");
+  }
+
   private Path general() {
     return folder.resolve("backup");
   }
@@ -180,6 +234,7 @@ class JurisdictionTest {
   private List<Path> foundOutside(String text) {
     List<Path> outside = new ArrayList<>(Operator.filesOf(cluster.region("a")));
     outside.add(fifth.folder());
+    outside.add(archive());
     return TextSearch.filesWith(text, outside);
   }
 }

@@ -40,6 +40,7 @@ public final class Patient extends DurableObject {
     object(Patient.class, "specialist").send(Patient::refuse, text);
   }
 
+  @SuppressWarnings("DoNotCallSuggester") // Only a message calls it.
   public void refuse(String text) {
     throw new Rejected("no room for " + text);
   }

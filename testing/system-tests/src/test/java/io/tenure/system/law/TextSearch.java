@@ -3,6 +3,7 @@ package io.tenure.system.law;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileVisitResult;
@@ -17,6 +18,9 @@ import java.util.zip.GZIPInputStream;
 
 /** Finds text in files, also where gzip or a table's blocks have compressed it. */
 final class TextSearch {
+  private static final String GZIP_MAGIC =
+      new String(new byte[] {0x1f, (byte) 0x8b, 8}, ISO_8859_1);
+
   private TextSearch() {}
 
   /** The folders' nodes may be running. A file that goes meanwhile counts as empty. */
@@ -58,15 +62,28 @@ final class TextSearch {
     } catch (NoSuchFileException _) {
       return false;
     }
-    if (has(bytes, text)) {
+    if (has(bytes, text) || hasInGzip(bytes, text)) {
       return true;
-    } else if (bytes.length > 2 && bytes[0] == 0x1f && bytes[1] == (byte) 0x8b) {
-      try (var plain = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
-        return has(plain.readAllBytes(), text);
-      }
     }
     return file.getFileName().toString().contains(".sst")
         && TableBlocks.of(bytes).stream().anyMatch(block -> has(block, text));
+  }
+
+  /** The archive's files have such streams behind their headers. */
+  private static boolean hasInGzip(byte[] bytes, String text) {
+    String raw = new String(bytes, ISO_8859_1);
+    for (int at = raw.indexOf(GZIP_MAGIC); at >= 0; at = raw.indexOf(GZIP_MAGIC, at + 1)) {
+      var plain = new ByteArrayOutputStream();
+      try (var in = new GZIPInputStream(new ByteArrayInputStream(bytes, at, bytes.length - at))) {
+        in.transferTo(plain);
+      } catch (IOException _) {
+        // It was no stream, or is still being written. What it has given so far is searched.
+      }
+      if (has(plain.toByteArray(), text)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean has(byte[] bytes, String text) {
