@@ -10,6 +10,7 @@ import io.tenure.loop.Stopwatch;
 import io.tenure.loop.Stopwatch.Lap;
 import io.tenure.loop.Stopwatch.Worker;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -28,7 +29,8 @@ import java.util.concurrent.locks.LockSupport;
  * If the recorder itself wakes late, the whole process has stood still, and that is a stall too.
  *
  * <p>Little is read until something is suspected. A node that is nearly idle is looked at seldom,
- * so that the recorder does not keep its threads awake.
+ * so that the recorder does not keep its threads awake. So is one whose stalls have used up the
+ * recorder's {@link Allowance}.
  */
 public final class StallRecorder implements AutoCloseable {
   private static final long STALL_NANOS = MILLISECONDS.toNanos(50);
@@ -104,13 +106,18 @@ public final class StallRecorder implements AutoCloseable {
 
   private void run() {
     lastReview = Surroundings.read();
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    var allowance = new Allowance(System.nanoTime());
     while (!closed) {
       look();
       if (suspects.isEmpty() && System.nanoTime() - lastReview.atNanos() > REVIEW_INTERVAL_NANOS) {
         review();
       }
       long usualNanos = isIdle ? IDLE_LOOK_INTERVAL_NANOS : LOOK_INTERVAL_NANOS;
-      sleep(suspects.isEmpty() ? usualNanos : SAMPLE_INTERVAL_NANOS);
+      long wantedNanos = suspects.isEmpty() ? usualNanos : SAMPLE_INTERVAL_NANOS;
+      boolean mustSave =
+          allowance.isOverdrawnBy(threads.getCurrentThreadCpuTime(), System.nanoTime());
+      sleep(mustSave ? IDLE_LOOK_INTERVAL_NANOS : wantedNanos);
     }
   }
 

@@ -84,6 +84,9 @@ public final class Host implements Receiver {
   /** Until it has its tenancies it answers no ping, so edges go on choosing its stand-ins. */
   private boolean isStarting = true;
 
+  /** Each shard's highest rate of calls since it last had none. */
+  private final Map<Integer, Integer> mostTraffic = new TreeMap<>();
+
   private volatile Map<Integer, Integer> traffic = Map.of();
   private volatile int activationCount;
   private volatile boolean hasLeft;
@@ -229,7 +232,8 @@ public final class Host implements Receiver {
     residences.forEach(
         (shard, it) -> {
           if (it.mayHaveStrays()
-              && traffic.getOrDefault(shard, 0) >= ReturningLoad.NOTABLE_CALLS_PER_SECOND) {
+              && ReturningLoad.isNotable(
+                  traffic.getOrDefault(shard, 0), mostTraffic.getOrDefault(shard, 0))) {
             answer.addBusyShardsWithStrays(shard);
           }
         });
@@ -389,6 +393,8 @@ public final class Host implements Receiver {
     residences.forEach((shard, it) -> rates.put(shard, it.takeCallCount() / TRAFFIC_SECONDS));
     rates.values().removeIf(rate -> rate == 0);
     traffic = rates;
+    mostTraffic.keySet().retainAll(rates.keySet());
+    rates.forEach((shard, rate) -> mostTraffic.merge(shard, rate, Math::max));
   }
 
   private void tick() {

@@ -6,6 +6,8 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Ping;
 import io.tenure.wire.Receiver;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -17,11 +19,16 @@ import java.util.function.BooleanSupplier;
  */
 public final class ReturningLoad implements Receiver {
   /** With SQL and TypeScript, a cold host on full cores served only twice as many at first. */
-  public static final int NOTABLE_CALLS_PER_SECOND = 10;
+  private static final int FEW_CALLS_PER_SECOND = 10;
+
+  /** A host that has taken ten times as many back is warm, and can take these at once. */
+  private static final int MANY_CALLS_PER_SECOND = 100;
 
   private static final long TICK_NANOS = Duration.ofMillis(250).toNanos();
   private static final int HOSTS_ASKED_PER_TICK = 4;
-  private static final long WORD_LASTS_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** A node that is starting on full cores loses its links for seconds. */
+  private static final long WORD_LASTS_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** A host that is too small for its load never gets all of it back. */
   private static final long LONGEST_NANOS = Duration.ofSeconds(50).toNanos();
@@ -32,7 +39,10 @@ public final class ReturningLoad implements Receiver {
   private final Context context;
   private final BooleanSupplier isCatchingUp;
   private long startedNanos;
-  private long heardNanos;
+
+  /** The hosts whose last answer named one of this host's shards, and when that came. */
+  private final Map<String, Long> standIns = new HashMap<>();
+
   private boolean isOver;
   private volatile boolean isUnderWay;
 
@@ -41,8 +51,15 @@ public final class ReturningLoad implements Receiver {
     this.context = context;
     this.isCatchingUp = isCatchingUp;
     startedNanos = context.nanoTime();
-    heardNanos = startedNanos - WORD_LASTS_NANOS;
     context.loop().after(TICK_NANOS, this::tick);
+  }
+
+  /**
+   * For a standby: whether a shard's own host should wait for the calls that are still served here.
+   * Both figures are calls a second, and the second is the highest since it began to stand in.
+   */
+  public static boolean isNotable(int calls, int mostCalls) {
+    return calls >= Math.clamp(mostCalls / 10, FEW_CALLS_PER_SECOND, MANY_CALLS_PER_SECOND);
   }
 
   /** Any thread may ask. */
@@ -52,11 +69,14 @@ public final class ReturningLoad implements Receiver {
 
   @Override
   public void receive(Address from, Message message) {
-    if (!isOver
-        && message instanceof Ping answer
-        && answer.getBusyShardsWithStraysList().stream().anyMatch(this::isOwn)) {
-      heardNanos = context.nanoTime();
+    if (isOver || !(message instanceof Ping answer)) {
+      return;
+    }
+    if (answer.getBusyShardsWithStraysList().stream().anyMatch(this::isOwn)) {
+      standIns.put(from.node(), context.nanoTime());
       isUnderWay = true;
+    } else {
+      standIns.remove(from.node());
     }
   }
 
@@ -69,7 +89,8 @@ public final class ReturningLoad implements Receiver {
     long nowNanos = context.nanoTime();
     startedNanos = isCatchingUp.getAsBoolean() ? nowNanos : startedNanos;
     long ageNanos = nowNanos - startedNanos;
-    isUnderWay = nowNanos - heardNanos < WORD_LASTS_NANOS && ageNanos < LONGEST_NANOS;
+    standIns.values().removeIf(nanos -> nowNanos - nanos >= WORD_LASTS_NANOS);
+    isUnderWay = !standIns.isEmpty() && ageNanos < LONGEST_NANOS;
     isOver = !isUnderWay && ageNanos >= SHORTEST_NANOS;
     if (!isOver) {
       CrewMates.pingSome(context, HOSTS_ASKED_PER_TICK);

@@ -23,6 +23,7 @@ class ReturningLoadTest {
   private final ReturningLoad load = new ReturningLoad(context(), () -> this.isCatchingUp);
   private List<Integer> shardsWithStrays = List.of();
   private int pings;
+  private boolean isSilent;
   private boolean isCatchingUp;
 
   @Test
@@ -74,8 +75,32 @@ class ReturningLoadTest {
     assertThat(load.isUnderWay()).isTrue();
   }
 
+  @Test
+  void standbyIsSilentForSomeSeconds_thatDoesNotEndTheWait() {
+    shardsWithStrays = List.of(OWN_SHARD);
+    loop.runFor(5000);
+
+    isSilent = true;
+    loop.runFor(6000);
+    assertThat(load.isUnderWay()).isTrue();
+
+    loop.runFor(5000);
+    assertThat(load.isUnderWay()).isFalse();
+  }
+
+  @Test
+  void theLastCallsOfAHeavyLoadAreNotWaitedFor_butALightLoadIs() {
+    assertThat(ReturningLoad.isNotable(40, 3000)).isFalse();
+    assertThat(ReturningLoad.isNotable(100, 3000)).isTrue();
+    assertThat(ReturningLoad.isNotable(40, 40)).isTrue();
+    assertThat(ReturningLoad.isNotable(5, 5)).isFalse();
+  }
+
   private void asked(Address host) {
     pings++;
+    if (isSilent) {
+      return;
+    }
     Ping answer = Ping.newBuilder().addAllBusyShardsWithStrays(shardsWithStrays).build();
     loop.execute(() -> load.receive(host, answer));
   }
