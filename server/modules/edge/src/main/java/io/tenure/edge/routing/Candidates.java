@@ -62,6 +62,9 @@ final class Candidates {
 
   /** The decliners are the hosts that have declined this very call. */
   Optional<Candidate> choose(String object, int shard, List<String> decliners) {
+    if (rosters.isRecovering(shard) && awaitsFirstInLine(object, shard)) {
+      return Optional.empty();
+    }
     Optional<Candidate> chosen = chooseAmongUsable(object, shard, decliners);
     return chosen.isEmpty() && liftShuns(shard)
         ? chooseAmongUsable(object, shard, decliners)
@@ -69,17 +72,33 @@ final class Candidates {
   }
 
   /**
+   * After an outage, the hosts beside the new leader get through to it first. They would be given
+   * every region's backlog, so the host that is first in line is asked again and again for a moment.
+   */
+  private boolean awaitsFirstInLine(String object, int shard) {
+    shunnedSinceNanos.entrySet().removeIf(shun -> isOld(shun, shard));
+    return context
+        .layout()
+        .crew(shard)
+        .choose(object, host -> !hosts.isGivenUp(host) && !hosts.isStopping(host))
+        .filter(host -> !isUsable(shard, host) && !isLate(shard, host))
+        .isPresent();
+  }
+
+  /**
    * During a slow election every host finds the shard unreachable. That says nothing against them
    * once it has a leader. Returns whether any host may be tried again.
    */
   private boolean liftShuns(int shard) {
-    Predicate<Map.Entry<Seat, Long>> isOld =
-        shun ->
-            shun.getKey().shard() == shard
-                && context.nanoTime() - shun.getValue() > SHORTEST_SHUN_NANOS;
+    Predicate<Map.Entry<Seat, Long>> isOld = shun -> isOld(shun, shard);
     return shunnedSinceNanos.entrySet().stream().anyMatch(isOld)
         && rosters.isLed(shard)
         && shunnedSinceNanos.entrySet().removeIf(isOld);
+  }
+
+  private boolean isOld(Map.Entry<Seat, Long> shun, int shard) {
+    return shun.getKey().shard() == shard
+        && context.nanoTime() - shun.getValue() > SHORTEST_SHUN_NANOS;
   }
 
   private Optional<Candidate> chooseAmongUsable(String object, int shard, List<String> decliners) {

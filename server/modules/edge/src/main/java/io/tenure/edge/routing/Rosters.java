@@ -24,6 +24,9 @@ public final class Rosters {
     boolean asking;
     long askedNanos;
     long heardNanos;
+
+    /** After its last outage, its hosts had until then to get through to it again. */
+    long recoveredNanos;
   }
 
   private final Context context;
@@ -71,6 +74,12 @@ public final class Rosters {
     return context.nanoTime() - knownOf(shard).heardNanos < INTERVAL_NANOS;
   }
 
+  /** Whether the shard had been silent for long, and has only just answered again. */
+  boolean isRecovering(int shard) {
+    Known known = byShard.get(shard);
+    return known != null && context.nanoTime() - known.recoveredNanos < 0;
+  }
+
   public void check(int shard) {
     if (shard == 0) {
       return;
@@ -88,6 +97,7 @@ public final class Rosters {
           question,
           () -> true,
           answer -> {
+            noteEndOfSilence(known);
             known.asking = false;
             update(shard, answer.getRoster());
           });
@@ -96,6 +106,7 @@ public final class Rosters {
 
   public void update(int shard, Roster roster) {
     Known known = knownOf(shard);
+    noteEndOfSilence(known);
     if (roster.getIndex() < known.roster.getIndex()) {
       return;
     }
@@ -111,6 +122,14 @@ public final class Rosters {
     }
   }
 
+  private void noteEndOfSilence(Known known) {
+    long nowNanos = context.nanoTime();
+    long outageNanos = context.layout().timeouts().shardUnreachableNanos();
+    if (known.asking && nowNanos - Math.max(known.askedNanos, known.heardNanos) > outageNanos) {
+      known.recoveredNanos = nowNanos + outageNanos;
+    }
+  }
+
   private Known knownOf(int shard) {
     return byShard.computeIfAbsent(
         shard,
@@ -118,6 +137,7 @@ public final class Rosters {
           var known = new Known();
           known.askedNanos = context.nanoTime() - INTERVAL_NANOS;
           known.heardNanos = known.askedNanos;
+          known.recoveredNanos = known.askedNanos;
           return known;
         });
   }
