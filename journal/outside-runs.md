@@ -577,3 +577,33 @@ They ran at the same time, on nine to twelve cores each of a machine that did no
 The first two had stayed within 8.1 s when they ran by themselves, before the shared threads and while the optimising compiler had a lower priority.
 
 **The other two have no verdict.** We ended `--seed 1` in its restore, after all its faults, and `--seed 2 --layout apart --secure` among its faults, both after 24 minutes for want of time. Their records were not judged.
+
+## Runs around the changes for cold hosts
+
+These were made to [find the causes](cold-hosts.md) of the crossed command's waits, while builds and tests filled the machine's other cores. Each had that command's options, and the faults of its row. All but the first two had a patch that logs what long calls wait for.
+The regions had two cores each. Where the check *shared* them, its own processes ran there too, and otherwise on two further cores that others also used. Some runs were cut once their faults were over, so only their waits were judged. None of the others lost a write or gave a wrong answer.
+
+| The code, with each row's change added | The check | `grow:303`, s | `rolling:309` | `last-copy:310` |
+|---|---|--:|--:|--:|
+| 541883de | shared | 19.8 | | 10.6 |
+| The same | apart | 10.5 | | 11.5 |
+| The same; cut | shared | 31.7 | | |
+| The optimiser at niceness 10 | shared | 22.0 | | 12.0 |
+| The same | shared | 16.2 | | 9.9 |
+| A standby's slow start, and no lead for a slow home; profiled | shared | 8.3 | | 12.0 |
+| Rooms recover from an outage; cut | shared | 13.3 | 20.6 | 19.7 |
+| Breaks in rows, a restarted host's slow start, and a later `/readyz`; cut | apart | 19.9 | 20.7 | |
+| Heirs' weights count light loads; cut | apart | 7.8 | 5.2 | 23.8 |
+
+In the last `last-copy`, the busiest node got only half of its cores for several seconds although they were not idle, so the hypervisor probably had the rest.
+
+**Ten faults of the second command** ran on that code, with `--seed 2 --layout apart --secure --key-window 40`, but with two cores a region and `--rate 650`. Of 622,716 requests none was lost, doubled or answered wrongly. **Promises 8, 17 and 31 broke.**
+
+| During | Longest owed wait, s | The recorder was late by, s |
+|---|--:|--:|
+| The cold start, and on into `half-isolate:202` | 23.9 | 2.5 |
+| `cut-then-kill:207` | 13.0 | 0.9 |
+| `restart-then-kill:214` | 18.5 | 2.8 |
+| `empty-disk:212`, `no-coordinators:213`, `oldest-disk:217`, `move-from-cut:218`, `slow-flood:221`, `hot-flood:224`, `let-in-then-kill:228` | 3.1; 3.7; 6.2; 4.0; just under 10; 1.3; 7.1 | at most 1.3 |
+
+Five JVMs on two cores took 78 s to be ready, and the recorder lacked cores for its handshakes, so the long waits say little. In `restart-then-kill` the hosts counted as ready without any of their objects, probably because their links had been down when they asked the standbys. A silent standby's word now lasts for 10 s.

@@ -14,7 +14,7 @@ The standby was stopped next, so the cold node got its own objects, the standby'
 | Rehearse for longer before `/readyz` passes | Not built. It would slow every start, and a rehearsal runs neither Raft nor the application |
 | **`/readyz` waits until the node's load is back** | Kept, as `ReturningLoad` |
 
-Standbys already hand objects back only as fast as the receiver keeps up, and those real calls compile its code. A new host now pings the other hosts of its shards. An answer names the shards in which that host has strays and over 100 calls a second.
+Standbys already hand objects back only as fast as the receiver keeps up, and those real calls compile its code. A new host now pings the other hosts of its shards. An answer names the shards in which that host has strays and over 100 calls a second ([fewer now](cold-hosts.md), under a light load).
 While one of those is the new host's own, `/readyz` fails, for at most 50 s. `/readyz/edge` does not wait, so clients return as soon as before. Neither does a node that starts in a quiet cluster, and the restart gate is untouched.
 
 The generator's balancer used to go by `/readyz`, which would now have kept clients from a cold edge for longer. It goes by `/readyz/edge`, as the manual tells operators to.
@@ -34,3 +34,6 @@ The second run also had the flat calls and turns, so not all of the gain is this
 
 One later run had [the changes for late hosts](late-hosts.md) and the shared pool of threads, at the same scale, on six cores of its own. Its longest wait was 2.05 s, its warm writes' p99 was 0.59 s above the floor, and all were restarted after 97 s. No request failed. **So the 2 s are still missed,** and the full `peak` has not been tried.
 The longest wait of each restart, 1.6, 2.05 and 1.5 s, came in the four seconds after the hand-over, when the survivors took on the node's clients and objects at once. The return to a cold edge cost 1.0 to 1.4 s.
+
+A run after [the changes for cold hosts](cold-hosts.md) had a scale of 0.1, and its generator shared the nodes' six cores, so it cannot be compared with these. No request failed. It ended during the third stop.
+The first two stops cost 1.7 and 2.7 s, and the returns to a cold edge 2.2 and 4.1 s. Both nodes were ready only at the limit of 50 s, probably because `/readyz` then waited for the last 10 calls a second. It no longer does under such a load, and that has not been run.
