@@ -7,6 +7,12 @@ import com.google.protobuf.ByteString;
 import io.tenure.kv.MemoryTable;
 import io.tenure.legacy.ProtoCommit;
 import io.tenure.loop.ManualLoop;
+import io.tenure.store.shard.alarms.AlarmSearches;
+import io.tenure.store.shard.alarms.OutboxSweep;
+import io.tenure.store.shard.leases.Leases;
+import io.tenure.store.shard.moves.ObjectReader;
+import io.tenure.store.shard.rows.Rows;
+import io.tenure.store.shard.state.AlarmIndex;
 import io.tenure.wire.Entry;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.KeyRecord;
@@ -74,7 +80,7 @@ class LongPastTest {
 
     List<ExportPage> exported = shard.export();
     List<ObjectReader.RowPage> moved = new ArrayList<>();
-    var reader = new ObjectReader(table, table.snapshot(), OBJECT);
+    var reader = new ObjectReader(table, table.snapshot(), OBJECT, /* erasures= */ 0);
     for (byte[] from = {}; from != null; from = moved.getLast().next()) {
       moved.add(reader.read(from, 0));
     }
