@@ -12,8 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A shard has had no quorum for long, and its calls have piled up at the edges. The hosts beside its
- * next leader get through to it first, and must not take every region's backlog.
+ * A shard has had no quorum for long, and its calls have piled up at the edges. The hosts beside
+ * its next leader get through to it first, and must not take every region's backlog.
  */
 class OutageEndsTest {
   private static final int OBJECTS = 100;
@@ -43,7 +43,8 @@ class OutageEndsTest {
     bench.world.runFor(4000);
 
     assertThat(results).hasSize(500).allMatch(it -> it.code() == Code.OK);
-    assertThat(results.stream().filter(it -> it.owner().equals("c-host")).count()).isGreaterThan(450);
+    assertThat(results.stream().filter(it -> it.owner().equals("c-host")).count())
+        .isGreaterThan(450);
   }
 
   private void acrossTheBorderOfC(BiConsumer<SimNode, SimNode> change) {

@@ -73,7 +73,8 @@ final class Candidates {
 
   /**
    * After an outage, the hosts beside the new leader get through to it first. They would be given
-   * every region's backlog, so the host that is first in line is asked again and again for a moment.
+   * every region's backlog, so the host that is first in line is asked again and again for a
+   * moment.
    */
   private boolean awaitsFirstInLine(String object, int shard) {
     shunnedSinceNanos.entrySet().removeIf(shun -> isOld(shun, shard));
