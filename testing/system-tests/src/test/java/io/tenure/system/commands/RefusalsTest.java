@@ -53,7 +53,7 @@ class RefusalsTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "--rtt=30,80       | --rtt takes three round trips",
+        "--rtt=30,80       | --rtt takes 3 round trips",
         "--app=missing.jar | missing.jar: no such file",
         "--app=pom.xml     | pom.xml is not a jar",
         "--hosts=0         | --hosts must be from 1",
