@@ -23,6 +23,7 @@ That happened. A family of expiring rows was merged into level 0, but a sorted r
 - **A count of erasures bars restores,** and not a time. It lies in the object's own row for restores, so it moves and is backed up with it. A restorer that does not send it is refused.
 - **Results carry that count too.** The first purge went by the name alone, and so also expired the keys of calls that had created the object again. A tester found that, and the reasons for closed sockets and refused messages, which outlive a deletion.
 - **Results must not travel during a purge,** since each shard looks once. Transfers wait, but a steady stream of erasures starved them, so the plan that ends a round may order some. A jurisdiction's purge and a move leave erased results behind.
+- The archive's scrub first kept the keys of rows that a move had brought, and a map's keys are data. The search saw that only once it unpacked the archive's log files too.
 - The first version left the dead letters on disk: a turn that deletes its object ignored every later clear, even of rows that a deletion keeps. The search of the files found that.
 
 ## Timings
@@ -37,3 +38,5 @@ One run on six cores of a busy machine. There were four regions of one node each
 | `erase` of 5,000 | 21 | 28 | 42 |
 
 Other objects wait longer during the moves, because each move has the heir of its share let go.
+
+The cost of scrubbing at `peak` has not been measured.

@@ -52,11 +52,30 @@ public final class Scrub {
       left.setScrubbed(ofCommit(Commit.parse(change.getCommit())));
     } else if (change.hasLease()) {
       left.setLease(ofLease(change.getLease()));
+    } else if (change.hasRow() && changesOnlyDroppedState(change.getRow())) {
+      // A map's keys are data too. What is left deletes a row that never exists.
+      ByteString state = ByteString.copyFrom(Rows.state(change.getObject()));
+      left.setRow(RowChange.newBuilder().setKey(state.concat(ByteString.copyFrom(new byte[1]))));
     } else if (change.getRow().hasValue()) {
       RowChange.Builder row = left.getRowBuilder().clearValue();
       ofRow(row.getKey(), change.getRow().getValue()).ifPresent(row::setValue);
     }
     return left.build();
+  }
+
+  /** Whether {@link #ofState} keeps none of the rows that this writes or deletes. */
+  private static boolean changesOnlyDroppedState(RowChange row) {
+    ByteString key = row.getKey();
+    if (!(RowKey.of(key.toByteArray()) instanceof RowKey.SeriesRow(String object, int seriesBytes))
+        || !key.startsWith(ByteString.copyFrom(Rows.state(object)))
+        || key.size() == seriesBytes) {
+      return false;
+    }
+    ByteString kind = key.substring(seriesBytes, seriesBytes + 1);
+    return (row.getEnd().isEmpty() || row.getEnd().startsWith(key.substring(0, seriesBytes + 1)))
+        && !StateKeys.OUTBOX_HEAD.startsWith(kind)
+        && !StateKeys.RESTORE_HEAD.startsWith(kind)
+        && ofState(kind, ByteString.EMPTY).isEmpty();
   }
 
   private static ByteString ofLease(ByteString stored) {
