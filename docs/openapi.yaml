@@ -552,6 +552,17 @@ paths:
       summary: Say which cluster this node belongs to
       responses:
         "200": {description: "The id as `cluster`, or an empty object if the node knows none."}
+  /v1/admin/changes:
+    get:
+      summary: Read the next page of the feed of changes
+      parameters:
+        - {name: after, in: query, schema: {type: string}, description: "The cursor of the page before, an ISO 8601 time, or `start`. Default: now."}
+        - {name: type, in: query, schema: {type: string}, description: Only the changes of this type.}
+        - {name: jurisdiction, in: query, schema: {type: string}, description: "The changes within this jurisdiction. Default: those outside all."}
+      responses:
+        "200": {description: "Lines of JSON, of which the last has the cursor. If nothing has changed, it comes within 5 s."}
+        "400": {description: "A parameter is wrong, or the node has no archive."}
+        "409": {description: "The next changes are not in the archive, or the cursor is another cluster's."}
   /v1/admin/vouch:
     post:
       summary: Give your word that this node's disk is current

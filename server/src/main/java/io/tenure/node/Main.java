@@ -13,6 +13,9 @@ import io.tenure.admin.StatusCommand;
 import io.tenure.admin.VouchCommand;
 import io.tenure.backup.BackupCommand;
 import io.tenure.backup.RestoreCommand;
+import io.tenure.backup.open.ChangesCommand;
+import io.tenure.backup.open.ExportCommand;
+import io.tenure.backup.open.ImportCommand;
 import io.tenure.code.command.DeployCommand;
 import io.tenure.dev.DevCommand;
 import io.tenure.host.lease.IdleRelease;
@@ -46,6 +49,9 @@ public final class Main {
           LogsCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
+          ChangesCommand.class,
+          ExportCommand.class,
+          ImportCommand.class,
           CheckValuesCommand.class,
           CertCommand.class,
           TokenCommand.class);

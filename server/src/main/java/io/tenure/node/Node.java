@@ -11,6 +11,7 @@ import io.tenure.admin.ClusterControls;
 import io.tenure.admin.FoundingControls;
 import io.tenure.admin.Reachability;
 import io.tenure.admin.VouchRefusal;
+import io.tenure.backup.open.Feed;
 import io.tenure.code.DeployRelay;
 import io.tenure.code.Registry;
 import io.tenure.code.local.LoadedCode;
@@ -83,6 +84,9 @@ final class Node implements NodeControls {
   private volatile Optional<FoundingControls> founding = Optional.empty();
   private volatile Optional<ReturningLoad> returningLoad = Optional.empty();
   private volatile boolean isStopping;
+
+  /** Null until somebody asks for it. */
+  private Feed feed;
 
   Node(NodeOptions options, boolean ownsProcess) {
     this.options = options;
@@ -357,6 +361,13 @@ final class Node implements NodeControls {
   @Override
   public Optional<BackupRelay> backupRelay() {
     return backupRelay;
+  }
+
+  @Override
+  public synchronized Optional<Feed> feed() {
+    feed =
+        feed != null ? feed : new Feed(options.archive, () -> wiring.layout().map().getCluster());
+    return Optional.of(feed);
   }
 
   @Override

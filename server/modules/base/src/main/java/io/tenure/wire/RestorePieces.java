@@ -13,6 +13,9 @@ public final class RestorePieces {
   /** That is 64 GiB, or half a billion rows. */
   public static final int MOST = 1 << 17;
 
+  /** The objects in one {@link ImportBatch}. */
+  public static final int MOST_IMPORTED_AT_ONCE = 256;
+
   /** No object gets this far, and the numbers that follow cannot overflow. */
   private static final long EVENT_NUMBER_LIMIT = 1L << 52;
 

@@ -15,6 +15,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** The state of one object in a backup, as its next call would have found it. */
 public final class BackedUpObject {
@@ -42,6 +44,11 @@ public final class BackedUpObject {
     return lease;
   }
 
+  /** Its home. It must have been written. */
+  public String region() {
+    return states.regionOf(object);
+  }
+
   /** Visits the rows that are not lasting, in no particular order. */
   public void forEachRow(Visitor visitor) throws BackupException, IOException {
     UnfinishedRestore restore = unfinishedRestore();
@@ -62,6 +69,19 @@ public final class BackedUpObject {
       if (write.hasValue() && !StateKeys.isLasting(write.getKey())) {
         visitor.visit(write);
       }
+    }
+  }
+
+  /** The same in the order of their keys. That takes memory only for an object in mid-change. */
+  public void forEachRowInOrder(Visitor visitor) throws BackupException, IOException {
+    if (!unfinishedRestore().isDecided() && decidedCommit().equals(Commit.EMPTY)) {
+      forEachRowInPlace(visitor);
+      return;
+    }
+    SortedMap<ByteString, Entry> rows = new TreeMap<>(ORDER);
+    forEachRow(row -> rows.put(row.getKey(), row));
+    for (Entry row : rows.values()) {
+      visitor.visit(row);
     }
   }
 

@@ -68,6 +68,10 @@ public final class ClusterOptions {
     } while (client.currentLayout().map().getNodesCount() > joined);
   }
 
+  public Duration patience() {
+    return patience;
+  }
+
   public RestoreClient connectToEdges() {
     return new RestoreClient("", urls, credentials, patience);
   }

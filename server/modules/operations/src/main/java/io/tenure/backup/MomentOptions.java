@@ -5,12 +5,15 @@ import io.tenure.backup.archive.Moment;
 import io.tenure.backup.archive.Times;
 import io.tenure.backup.storage.BackupStorage;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import picocli.CommandLine.Option;
 
 /** Which moment of an archive a command is to read. */
 public final class MomentOptions {
   private static final String LATEST = "latest";
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
+  private static final Duration POLL = Duration.ofMillis(200);
 
   @Option(
       names = "--at",
@@ -38,6 +41,19 @@ public final class MomentOptions {
   /** The latest, unless one is named. */
   public Moment momentIn(Archive archive)
       throws BackupException, IOException, InterruptedException {
-    return new Moment(archive, at == null || at.equals(LATEST) ? archive.end() : Times.parse(at));
+    if (at != null && !at.equals(LATEST)) {
+      return new Moment(archive, Times.parse(at));
+    }
+    long end = archive.end();
+    long now = Times.now();
+    // A write that has just been acknowledged should be there, if the cluster is running.
+    long deadlineNanos = System.nanoTime() + LONGEST_WAIT.toNanos();
+    while (end < now
+        && now - end < LONGEST_WAIT.toNanos()
+        && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(POLL);
+      end = archive.end();
+    }
+    return new Moment(archive, end);
   }
 }

@@ -19,12 +19,6 @@ import java.util.stream.Collectors;
  */
 record ObjectRestorer(
     StateTable states, DueAlarms dueAlarms, boolean forgetsKeys, Scratch scratch) {
-  /** What becomes of the backup's alarms whose time has passed. They may have rung meanwhile. */
-  enum DueAlarms {
-    RING,
-    DROP
-  }
-
   /** Throws what {@link #restore} would for these alarms. Returns whether it has any state. */
   boolean check(String object, boolean isCopy) throws BackupException, IOException {
     boolean[] hasState = {false};
@@ -81,7 +75,9 @@ record ObjectRestorer(
               files.add(row);
             }
           });
-      new StateUpload(target, files).run(request, beforeDecision);
+      if (!new StateUpload(target, files).tryToRun(request, beforeDecision)) {
+        throw new BackupException(target.object() + " exists already, and was left as it is");
+      }
     }
   }
 

@@ -59,7 +59,7 @@ final class ObjectsCommand {
       names = "--due-alarms",
       paramLabel = "ring|drop",
       description = "With --object: what becomes of its alarms whose time has passed since.")
-  private ObjectRestorer.DueAlarms dueAlarms;
+  private DueAlarms dueAlarms;
 
   // Takes an object from a history that this cluster has not been through. Off because a call or
   // message that is in that state would apply again. Give it once no client repeats such calls. See
@@ -145,11 +145,7 @@ final class ObjectsCommand {
       if (type != null) {
         addChanged(states, presentOf(own, wanted, scratch));
         objects.removeIf(moment::isErased);
-        for (String name : archive.placesNotGiven()) {
-          System.out.printf(
-              "The objects of %s are left as they are, since their place was not given.%n",
-              name.isEmpty() ? "no jurisdiction" : name);
-        }
+        archive.noteOnPlacesNotGiven().ifPresent(System.out::println);
       }
       List<String> erased = objects.stream().filter(moment::isErased).toList();
       if (!erased.isEmpty()) {

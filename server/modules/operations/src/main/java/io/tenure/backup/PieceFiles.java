@@ -48,7 +48,7 @@ public final class PieceFiles implements AutoCloseable {
   }
 
   /** Returns the number of pieces. A state without rows has one, which is empty. */
-  int finish() throws IOException {
+  public int finish() throws IOException {
     endPiece();
     return files.size() + 1;
   }
@@ -65,7 +65,7 @@ public final class PieceFiles implements AutoCloseable {
   }
 
   /** Any thread may call this. */
-  RestorePiece read(int index) throws IOException {
+  public RestorePiece read(int index) throws IOException {
     if (index < files.size()) {
       return RestorePiece.parseFrom(Files.readAllBytes(files.get(index)));
     }

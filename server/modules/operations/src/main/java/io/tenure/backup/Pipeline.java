@@ -14,7 +14,7 @@ public final class Pipeline<R> implements AutoCloseable {
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Queue<Future<R>> started = new ArrayDeque<>();
 
-  Pipeline(int atOnce) {
+  public Pipeline(int atOnce) {
     this.atOnce = atOnce;
   }
 
@@ -40,21 +40,21 @@ public final class Pipeline<R> implements AutoCloseable {
     }
   }
 
-  boolean isFull() {
+  public boolean isFull() {
     return started.size() >= atOnce;
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return started.isEmpty();
   }
 
   /** It must not be full. */
-  <T> void start(T item, Parallel.Task<T, R> task) {
+  public <T> void start(T item, Parallel.Task<T, R> task) {
     started.add(threads.submit(() -> task.run(item)));
   }
 
   /** Waits for the oldest task. */
-  R take() throws BackupException, IOException, InterruptedException {
+  public R take() throws BackupException, IOException, InterruptedException {
     return Parallel.resultOf(started.remove());
   }
 

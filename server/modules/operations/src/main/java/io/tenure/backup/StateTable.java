@@ -28,6 +28,7 @@ import java.util.Set;
  */
 public final class StateTable {
   private static final byte LEASE = 'l';
+  private static final byte REGION = 'h';
   private static final byte DECISION = 'd';
   private static final byte STATE = 's';
   private static final int NAMES_AT_ONCE = 4096;
@@ -84,15 +85,17 @@ public final class StateTable {
         (source, page) ->
             add(
                 page.getPiecesList().stream().map(it -> moved.settled(source.group(), it)).toList(),
+                source.region(),
                 wanted));
   }
 
-  private synchronized void add(List<ObjectPiece> pieces, Selection wanted) {
+  private synchronized void add(List<ObjectPiece> pieces, String region, Selection wanted) {
     for (ObjectPiece piece : pieces) {
       String object = piece.getObject();
       boolean isWanted = wanted.includes(object);
       if (isWanted && piece.hasLease()) {
         table.put(leaseKey(object), piece.getLease().toByteArray());
+        table.put(keyOf(REGION, object), region.getBytes(UTF_8));
       }
       if (!isWanted && piece.getRowsCount() == 0) {
         continue;
@@ -139,6 +142,10 @@ public final class StateTable {
         from = Table.keyAfter(leaseKey(objects.getLast()));
       }
     }
+  }
+
+  String regionOf(String object) {
+    return new String(table.get(keyOf(REGION, object)), UTF_8);
   }
 
   boolean hasDecided(TransactionId transaction) {

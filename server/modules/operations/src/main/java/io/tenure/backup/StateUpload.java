@@ -25,30 +25,35 @@ public record StateUpload(RestoreClient target, PieceFiles files) {
   }
 
   /**
-   * Returns once the object has the new state.
+   * Returns true once the object has the new state, and false if it was only to be created, and
+   * exists.
    *
    * @param request has the restore's number and id, and its terms
    * @param beforeDecision runs just before the piece that decides the restore is sent
    */
-  public void run(RestoreRequest.Builder request, Runnable beforeDecision)
+  public boolean tryToRun(RestoreRequest.Builder request, Runnable beforeDecision)
       throws BackupException, IOException, InterruptedException {
     int pieces = files.finish();
     if (pieces > RestorePieces.MOST) {
       throw new BackupException("the object is too large to be restored by itself");
     }
     RestoreRequest restore = request.setFormat(Formats.NEWEST).setPieces(pieces).build();
-    if (pieces > 1) {
-      var _ =
-          Parallel.map(
-              IntStream.range(0, pieces - 1).boxed().toList(),
-              UPLOADS_AT_ONCE,
-              index -> send(restore, index));
+    if (pieces > 1
+        && (send(restore, 0).getMetState()
+            || Parallel.map(
+                    IntStream.range(1, pieces - 1).boxed().toList(),
+                    UPLOADS_AT_ONCE,
+                    index -> send(restore, index))
+                .stream()
+                .anyMatch(RestoreHead::getMetState))) {
+      return false;
     }
     beforeDecision.run();
     RestoreHead head = send(restore, pieces - 1);
-    while (head.getStage() != Stage.DONE) {
+    while (head.getStage() != Stage.DONE && !head.getMetState()) {
       head = requireOf(restore, ask(target, RestoreRequest.getDefaultInstance()));
     }
+    return !head.getMetState();
   }
 
   private RestoreHead send(RestoreRequest restore, int index)
@@ -60,7 +65,7 @@ public record StateUpload(RestoreClient target, PieceFiles files) {
 
   private RestoreHead requireOf(RestoreRequest restore, RestoreHead head) throws BackupException {
     if (head.getMetState()) {
-      throw new BackupException(target.object() + " exists already, and was left as it is");
+      return head;
     } else if (head.getId() == restore.getId() && head.getMetDueAlarm()) {
       throw ObjectRestorer.mayHaveRung(
           target.object(), "the first at " + Instant.ofEpochMilli(restore.getGiveUpAtMillis()));

@@ -22,6 +22,7 @@ import io.tenure.wire.RestoreRequest;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.Status;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -70,18 +71,29 @@ record RestoreRows(Turn turn) {
 
   /** Answers with the head, from which the command sees whether its piece was taken. */
   Reply.Builder serve(
-      ByteString arguments, Tenancy tenancy, long nowMillis, BooleanSupplier objectExists) {
+      ByteString arguments,
+      Tenancy tenancy,
+      long nowMillis,
+      BooleanSupplier objectExists,
+      ObjectType type) {
     Layout layout = tenancy.shared.context().layout();
     RestoreRequest request = parse(RestoreRequest.parser(), arguments).orElse(null);
-    if (request == null || (request.getNumber() != 0 && !RestorePieces.isSound(request))) {
+    if (request == null
+        || ((request.getNumber() != 0 || request.getOnlyCreates())
+            && !RestorePieces.isSound(request))) {
       return Replies.error(Status.BAD_REQUEST, "this is not a request of ./tenure restore");
     } else if (request.getNumber() != 0 && request.getFormat() < layout.map().getFormat()) {
       return Replies.error(
           Status.BAD_REQUEST, "this command is older than the cluster. Use the nodes' release");
     }
-    boolean isOpen = head().getId() != request.getId() || head().getStage() == Stage.UPLOADING;
-    if (request.getOnlyCreates() && isOpen && objectExists.getAsBoolean()) {
-      if (head().getId() == request.getId()) {
+    if (request.getOnlyCreates() && request.getNumber() == 0) {
+      return replyWith(create(request, objectExists.getAsBoolean(), type));
+    }
+    boolean isOwn = head().getNumber() == request.getNumber() && head().getId() == request.getId();
+    if (request.getOnlyCreates()
+        && (!isOwn || head().getStage() == Stage.UPLOADING)
+        && objectExists.getAsBoolean()) {
+      if (isOwn) {
         discardUpload();
       }
       return replyWith(head().toBuilder().setMetState(true));
@@ -105,6 +117,34 @@ record RestoreRows(Turn turn) {
       store(request, head.toBuilder(), nowMillis);
     }
     return request.getNumber() == 0 ? reportOf(head(), tenancy) : replyWith(head().toBuilder());
+  }
+
+  /** It leaves no record, since a repeat is known by the rows themselves. */
+  private RestoreHead.Builder create(RestoreRequest request, boolean exists, ObjectType type) {
+    Map<ByteString, ByteString> rows = new HashMap<>();
+    request.getPiece().getRowsList().forEach(row -> rows.put(row.getKey(), row.getValue()));
+    if (exists) {
+      var stored =
+          turn.range(ByteString.EMPTY, StateKeys.LASTING, rows.size() + 1, /* downwards= */ false);
+      boolean isSame =
+          stored.size() == rows.size()
+              && stored.stream().allMatch(it -> it.getValue().equals(rows.get(it.getKey())));
+      return RestoreHead.newBuilder().setMetState(true).setIsSameState(isSame);
+    }
+    // The deletion drops an instance that has seen the empty state, and has sockets reload.
+    deleteState(type, Math.max(turn.lastEvent(), request.getLastEvent()) + 1);
+    request.getPiece().getRowsList().forEach(row -> turn.put(row.getKey(), row.getValue()));
+    return RestoreHead.newBuilder();
+  }
+
+  private void deleteState(ObjectType type, long skippedEvent) {
+    if (turn.get(StateKeys.RAW_STREAMS) != null) {
+      // Raw sockets cannot be told to reload, so the next owner closes them.
+      RawSocketRows.voidStreams(turn);
+    }
+    Map<ByteString, ByteString> left = type.rowsLeftByDeletion(turn);
+    turn.deleteObjectAndSkipEventsThrough(skippedEvent);
+    left.forEach(turn::put);
   }
 
   /** The answer to a request that only asks. An edge may not show the command the whole map. */
@@ -177,16 +217,10 @@ record RestoreRows(Turn turn) {
         parse(RestorePiece.parser(), turn.get(RestorePieces.keyOf(index)))
             .orElseThrow(Damaged::new);
     if (index == 0) {
-      if (turn.get(StateKeys.RAW_STREAMS) != null) {
-        // Raw sockets cannot be told to reload, so the next owner closes them.
-        RawSocketRows.voidStreams(turn);
-      }
       // Every socket lacks the skipped number, however late it comes back, and is told to reload.
       // The backup is ahead of this cluster if that has been restored from an older one.
       head.setReplacedAtEvent(Math.max(turn.lastEvent(), head.getLastEvent()) + 1);
-      Map<ByteString, ByteString> left = type.rowsLeftByDeletion(turn);
-      turn.deleteObjectAndSkipEventsThrough(head.getReplacedAtEvent());
-      left.forEach(turn::put);
+      deleteState(type, head.getReplacedAtEvent());
     }
     for (Entry row : piece.getRowsList()) {
       ByteString begun = piece.getContinuesValue() ? turn.get(row.getKey()) : null;

@@ -366,7 +366,8 @@ public sealed interface Work {
               request.call.getArguments(),
               activation.tenancy,
               context.loop().wallMillis(),
-              () -> activation.live().exists(turn));
+              () -> activation.live().exists(turn),
+              request.type());
       activation.live().isBeingRestored = rows.isDecided();
       return Start.answer(reply);
     }

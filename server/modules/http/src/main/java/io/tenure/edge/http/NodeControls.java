@@ -4,6 +4,7 @@ import io.tenure.admin.BackupRelay;
 import io.tenure.admin.ClusterControls;
 import io.tenure.admin.FoundingControls;
 import io.tenure.admin.VouchRefusal;
+import io.tenure.backup.open.Feed;
 import io.tenure.code.DeployRelay;
 import java.util.List;
 import java.util.Optional;
@@ -44,6 +45,11 @@ public interface NodeControls {
 
   /** Empty until the node has started, and for good if its certificate does not allow it. */
   default Optional<BackupRelay> backupRelay() {
+    return Optional.empty();
+  }
+
+  /** Empty until the node has started. */
+  default Optional<Feed> feed() {
     return Optional.empty();
   }
 

@@ -163,6 +163,18 @@ final class Routes {
       new DeployRoutes(edge(), node, client, loop).serve(path, bodyOf(request));
       return;
     }
+    if (path.equals(FeedRoute.PATH)) {
+      allow(request, GET);
+      access.requireFullAdmin(request);
+      FeedRoute.serve(Inputs.parameters(query), node).thenAcceptAsync(client::respond, loop);
+      return;
+    }
+    if (path.equals(ImportRoute.PATH)) {
+      allow(request, POST);
+      access.requireFullAdmin(request);
+      new ImportRoute(edge(), client).serve(bodyOf(request));
+      return;
+    }
     if (BackupRoutes.has(path)) {
       access.requireFullAdmin(request);
       BackupRoutes.serve(request, path, node).thenAcceptAsync(client::respond, loop);

@@ -104,8 +104,20 @@ public final class Archive {
   }
 
   /** The jurisdictions whose history lies in places that were not given. One may be empty. */
-  public Set<String> placesNotGiven() throws BackupException, IOException {
+  Set<String> placesNotGiven() throws BackupException, IOException {
     return roster().elsewhere();
+  }
+
+  /** For a command that goes by only some of the cluster's objects for that reason. */
+  public Optional<String> noteOnPlacesNotGiven() throws BackupException, IOException {
+    List<String> names =
+        placesNotGiven().stream().map(it -> it.isEmpty() ? "no jurisdiction" : it).toList();
+    return Optional.of(names)
+        .filter(it -> !it.isEmpty())
+        .map(
+            it ->
+                "The objects of %s are left out, since their history lies in another place."
+                    .formatted(String.join(" and ", it)));
   }
 
   ShardFiles shard(int id) {

@@ -20,8 +20,8 @@ import java.util.TreeMap;
 
 /**
  * Reads the commits of all shards in the order of their times. That is each object's own order too,
- * wherever it moves, so one time says how far a reader has got. It holds about one file of each
- * shard in memory.
+ * wherever it moves, so one time says how far a reader has got. It holds a bounded number of bytes,
+ * however many shards there are.
  */
 public final class ChangeReader {
   /** Where it has got to in one shard's log. */
@@ -40,6 +40,12 @@ public final class ChangeReader {
 
   /** One listing serves for so much of a log. */
   private static final Duration LOOK_AHEAD = Duration.ofMinutes(1);
+
+  /** For all shards together. What does not fit is read again later. */
+  private static final long MOST_HELD_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 256, 4 << 20, 64 << 20);
+
+  private static final int FILES_AT_ONCE = 4;
 
   private final Archive archive;
   private final Selection wanted;
@@ -107,8 +113,7 @@ public final class ChangeReader {
   /** A shard is noted before any other's log passes its birth, so the roster is read last. */
   private void advance() throws BackupException, IOException, InterruptedException {
     List<Track> behind = tracks.values().stream().filter(it -> it.reached <= position).toList();
-    List<Optional<BackupException>> holes =
-        Parallel.map(behind, Moment.SHARDS_AT_ONCE, this::readOn);
+    List<Optional<BackupException>> holes = Parallel.map(behind, FILES_AT_ONCE, this::readOn);
     Roster roster = archive.roster();
     boolean isNew = false;
     for (int shard : roster.shards()) {
@@ -170,10 +175,18 @@ public final class ChangeReader {
     }
     Segment segment = track.listed.element();
     SegmentFile file = track.files.read(segment, wanted);
+    long room = MOST_HELD_BYTES / tracks.size();
+    for (Change change : file.changes()) {
+      if ((change.hasCommit() || change.hasScrubbed()) && change.getTime() > track.reached) {
+        if (room <= 0) {
+          return Optional.empty();
+        }
+        room -= change.getSerializedSize();
+        track.unread.add(change);
+        track.reached = change.getTime();
+      }
+    }
     track.listed.remove();
-    file.changes().stream()
-        .filter(it -> (it.hasCommit() || it.hasScrubbed()) && it.getTime() > track.reached)
-        .forEach(track.unread::add);
     track.reached = segment.to();
     track.keepsNoShares = file.keepsNoShares();
     return Optional.empty();

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.tenure.runtime.SqlEngine;
 import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.runtime.values.ValuePrinter;
-import java.math.BigInteger;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.stream.Collectors;
@@ -30,33 +29,31 @@ public record StateEntry(String kind, String field, String key, String value) {
   }
 
   private static StateEntry decode(ByteString key, ByteString value) {
-    int tag = key.byteAt(0) & 0xff;
+
     String ofDatabase = SqlEngine.INSTALLED.map(sql -> sql.describe(key, value)).orElse(null);
     if (ofDatabase != null) {
       return new StateEntry("sql", "", null, ofDatabase);
     } else if (key.equals(AlarmTable.KEY)) {
       return new StateEntry("alarms", "", null, alarmsIn(value));
-    } else if (tag == FieldKeys.MAP_FINGERPRINT) {
-      String text = "fingerprint of its type: " + HexFormat.of().formatHex(value.toByteArray());
-      return new StateEntry("map", FieldKeys.fieldNameOf(key), null, text);
-    } else if (tag == FieldKeys.MAP_ENTRY || tag == FieldKeys.LOG_ENTRY) {
-      ByteString prefix = key.substring(0, 2 + (key.byteAt(1) & 0xff));
-      String field = FieldKeys.fieldNameOf(prefix.substring(1));
-      String text = ValuePrinter.print(value);
-      if (tag == FieldKeys.MAP_ENTRY) {
-        return new StateEntry("map", field, FieldKeys.mapKey(prefix, key), text);
-      }
-      var index = new BigInteger(1, key.substring(prefix.size() + 1).toByteArray());
-      return new StateEntry("log", field, index.toString(), text);
     }
-    FieldKind kind = FieldKind.of(key);
-    String text =
-        switch (kind) {
-          case CELL -> ValuePrinter.print(value);
-          case LOG -> StoredLog.describeHead(value);
-          case MAP -> StoredMap.describeHead(value);
-        };
-    return new StateEntry(kind.toString(), FieldKeys.fieldNameOf(key), null, text);
+    return switch (FieldRow.of(key).orElseThrow()) {
+      case FieldRow.CellValue(String field) ->
+          new StateEntry("cell", field, null, ValuePrinter.print(value));
+      case FieldRow.MapEntry(String field, String its) ->
+          new StateEntry("map", field, its, ValuePrinter.print(value));
+      case FieldRow.LogEntry(String field, long index) ->
+          new StateEntry("log", field, Long.toString(index), ValuePrinter.print(value));
+      case FieldRow.MapHead(String field) ->
+          new StateEntry("map", field, null, StoredMap.describeHead(value));
+      case FieldRow.LogHead(String field) ->
+          new StateEntry("log", field, null, StoredLog.describeHead(value));
+      case FieldRow.MapFingerprint(String field) ->
+          new StateEntry(
+              "map",
+              field,
+              null,
+              "fingerprint of its type: " + HexFormat.of().formatHex(value.toByteArray()));
+    };
   }
 
   private static String alarmsIn(ByteString table) {

@@ -24,7 +24,7 @@ import java.util.SequencedMap;
  * type for as long as no other type has written to it.
  */
 class StoredMap<V> extends StoredField<V, DurableMap<V>> implements DurableMap<V> {
-  private static final ByteString UNCOUNTED = ByteString.copyFrom(new byte[1]);
+  static final ByteString UNCOUNTED = ByteString.copyFrom(new byte[1]);
 
   final ByteString prefix;
 

@@ -58,7 +58,7 @@ record Fingerprint(ByteString hash, List<Integer> settingsPages) {
     }
   }
 
-  private static MessageDigest sha256() {
+  static MessageDigest sha256() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {

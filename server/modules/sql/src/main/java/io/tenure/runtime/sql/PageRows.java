@@ -300,14 +300,25 @@ final class PageRows {
   private byte[] assemble(Rows rows, int count, Schema schema) {
     byte[] page = zeros();
     for (int row = 0; row < count; row++) {
-      byte[] array = rows.valueArray(row);
-      if (!SqlKeys.isStaged(rows, row)) {
-        PageDiff.apply(array, rows.valueStart(row), rows.valueEnd(row), page);
-      } else if (schema.hasAttempt(rows.value(row).substring(0, Long.BYTES))) {
-        PageDiff.apply(array, rows.valueStart(row) + Long.BYTES, rows.valueEnd(row), zeros());
-      }
+      apply(
+          rows.valueArray(row),
+          rows.valueStart(row),
+          rows.valueEnd(row),
+          SqlKeys.isStaged(rows, row),
+          schema,
+          page);
     }
     return page;
+  }
+
+  /** Applies a page's next row, which is the bytes [start, end). */
+  static void apply(byte[] row, int start, int end, boolean isStaged, Schema schema, byte[] page) {
+    if (!isStaged) {
+      PageDiff.apply(row, start, end, page);
+    } else if (schema.hasAttempt(ByteString.copyFrom(row, start, Long.BYTES))) {
+      Arrays.fill(page, (byte) 0);
+      PageDiff.apply(row, start + Long.BYTES, end, page);
+    }
   }
 
   private byte[] zeros() {

@@ -1,0 +1,73 @@
+package io.tenure.backup.open;
+
+import com.google.protobuf.ByteString;
+import io.tenure.runtime.alarms.AlarmTable;
+import io.tenure.runtime.fields.FieldRow;
+import io.tenure.runtime.fields.FieldRow.CellValue;
+import io.tenure.runtime.fields.FieldRow.LogEntry;
+import io.tenure.runtime.fields.FieldRow.MapEntry;
+import io.tenure.runtime.values.JsonText;
+import io.tenure.runtime.values.ValueJson;
+import io.tenure.wire.Entry;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.Optional;
+
+/** Writes the rows of an object's state as the JSON objects that feeds and exports have. */
+final class Entries {
+  private Entries() {}
+
+  /**
+   * Empty for a row that only keeps the books of a map or a log. It must not be a database's.
+   *
+   * @param isExact whether a value that JSON cannot hold exactly comes with its stored bytes
+   */
+  static Optional<String> of(Entry row, boolean isExact) {
+    if (row.getKey().equals(AlarmTable.KEY)) {
+      return Optional.of(alarmsIn(row));
+    }
+    FieldRow field = FieldRow.of(row.getKey()).orElse(null);
+    var json = new StringBuilder("{");
+    switch (field) {
+      case null -> member("row", HexFormat.of().formatHex(row.getKey().toByteArray()), json);
+      case CellValue(String name) -> member("cell", name, json);
+      case MapEntry(String name, String key) ->
+          member("key", key, member("map", name, json).append(','));
+      case LogEntry(String name, long index) ->
+          member("log", name, json).append(",\"index\":").append(index);
+      default -> {
+        return Optional.empty();
+      }
+    }
+    if (!row.hasValue()) {
+      return Optional.of(json.append(",\"deleted\":true}").toString());
+    }
+    Optional<String> value = field == null ? Optional.empty() : ValueJson.of(row.getValue());
+    value.ifPresent(it -> json.append(",\"value\":").append(it));
+    if (value.isEmpty() || (isExact && !ValueJson.isText(row.getValue()))) {
+      stored(row.getValue(), json.append(','));
+    }
+    return Optional.of(json.append('}').toString());
+  }
+
+  private static String alarmsIn(Entry row) {
+    var json = new StringBuilder("{\"alarms\":[");
+    String comma = "";
+    for (AlarmTable.Entry alarm :
+        AlarmTable.decode(row.getValue()).without(AlarmTable.SWEEP).dueAt(Long.MAX_VALUE)) {
+      member("name", alarm.name(), json.append(comma).append('{')).append(',');
+      member("at", Instant.ofEpochMilli(alarm.setForMillis()).toString(), json).append('}');
+      comma = ",";
+    }
+    return json.append("]}").toString();
+  }
+
+  static StringBuilder stored(ByteString bytes, StringBuilder json) {
+    return member("stored", Base64.getEncoder().encodeToString(bytes.toByteArray()), json);
+  }
+
+  static StringBuilder member(String name, String text, StringBuilder json) {
+    return JsonText.quote(text, json.append('"').append(name).append("\":"));
+  }
+}

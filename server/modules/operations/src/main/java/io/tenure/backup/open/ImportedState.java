@@ -1,0 +1,190 @@
+package io.tenure.backup.open;
+
+import static io.tenure.backup.open.LineReader.require;
+
+import com.google.protobuf.ByteString;
+import io.tenure.backup.DueAlarms;
+import io.tenure.backup.PieceFiles;
+import io.tenure.backup.open.LineReader.Members;
+import io.tenure.runtime.Limits;
+import io.tenure.runtime.alarms.AlarmTable;
+import io.tenure.runtime.fields.FieldRow.CellValue;
+import io.tenure.runtime.fields.FieldRow.LogEntry;
+import io.tenure.runtime.fields.FieldRow.LogHead;
+import io.tenure.runtime.fields.FieldRow.MapEntry;
+import io.tenure.runtime.fields.FieldRow.MapHead;
+import io.tenure.runtime.sql.SqliteFile;
+import io.tenure.runtime.values.ValueJson;
+import io.tenure.wire.Entry;
+import io.tenure.wire.Hashes;
+import io.tenure.wire.StateKeys;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Turns one object's entries into its rows: the reverse of {@link Entries}. Its methods throw an
+ * {@link IllegalArgumentException} that says what is wrong with an entry.
+ */
+final class ImportedState {
+  /** A log has the entries [first, size). */
+  private record Extent(long first, long size) {}
+
+  private final PieceFiles pieces;
+  private final Path folder;
+  private final DueAlarms dueAlarms;
+  private final Set<String> maps = new LinkedHashSet<>();
+  private final Map<String, Extent> logs = new LinkedHashMap<>();
+  private final Map<String, String> kindsByField = new HashMap<>();
+  private long hash;
+  private boolean hasDatabase;
+
+  ImportedState(PieceFiles pieces, Path folder, DueAlarms dueAlarms) {
+    this.pieces = pieces;
+    this.folder = folder;
+    this.dueAlarms = dueAlarms;
+  }
+
+  void add(Members entry) throws IOException {
+    if (entry.has("cell")) {
+      entry.allowOnly("cell", "value", "stored");
+      put(new CellValue(fieldOf(entry, "cell")).storedKey(), valueOf(entry));
+    } else if (entry.has("map")) {
+      entry.allowOnly("map", "key", "value", "stored");
+      String map = fieldOf(entry, "map");
+      maps.add(map);
+      if (entry.json().size() > 1) {
+        put(new MapEntry(map, entry.text("key")).storedKey(), valueOf(entry));
+      }
+    } else if (entry.has("log")) {
+      addToLog(fieldOf(entry, "log"), entry);
+    } else if (entry.has("alarms")) {
+      entry.allowOnly("alarms");
+      addAlarms(JsonMapper.shared().readTree(entry.json().get("alarms")));
+    } else if (entry.has("database")) {
+      entry.allowOnly("database", "migrations", "stored");
+      addDatabase(entry);
+    } else {
+      require(entry.has("row"), "an entry needs 'cell', 'map', 'log', 'alarms' or 'database'");
+      entry.allowOnly("row", "stored");
+      put(ByteString.copyFrom(HexFormat.of().parseHex(entry.text("row"))), entry.bytes("stored"));
+    }
+  }
+
+  private String fieldOf(Members entry, String kind) {
+    String field = entry.text(kind);
+    require(
+        kindsByField.computeIfAbsent(field, _ -> kind).equals(kind),
+        "two kinds of field have the same name");
+    return field;
+  }
+
+  private static ByteString valueOf(Members entry) {
+    String json = entry.json().get("value");
+    require(json != null || entry.has("stored"), "an entry lacks its 'value'");
+    ByteString value = entry.has("stored") ? entry.bytes("stored") : ByteString.copyFromUtf8(json);
+    require(
+        !value.isEmpty() && value.size() <= Limits.VALUE_BYTES,
+        "a value is empty, or larger than 2 MiB");
+    require(
+        json == null || !entry.has("stored") || ValueJson.of(value).equals(Optional.of(json)),
+        "an entry's 'value' is not what its 'stored' holds. Remove the one that is not to count");
+    return value;
+  }
+
+  private void addToLog(String log, Members entry) throws IOException {
+    Extent before = logs.get(log);
+    if (entry.has("size")) {
+      entry.allowOnly("log", "size");
+      require(before == null, "only a log without entries has a 'size'");
+      logs.put(log, new Extent(entry.count("size"), entry.count("size")));
+      return;
+    }
+    entry.allowOnly("log", "index", "value", "stored");
+    long next = before == null ? 0 : before.size();
+    long index = entry.has("index") ? entry.count("index") : next;
+    require(before == null || index == next, "a log's entries must come in order, without a gap");
+    logs.put(log, new Extent(before == null ? index : before.first(), index + 1));
+    put(new LogEntry(log, index).storedKey(), valueOf(entry));
+  }
+
+  private void addAlarms(JsonNode list) throws IOException {
+    require(list.isArray(), "'alarms' must be a list");
+    AlarmTable alarms = AlarmTable.decode(null);
+    for (JsonNode alarm : list) {
+      require(
+          alarm.path("name").isString() && alarm.path("at").isString(),
+          "an alarm needs 'name' and 'at'");
+      Instant time;
+      try {
+        time = Instant.parse(alarm.get("at").asString());
+      } catch (DateTimeException _) {
+        throw new IllegalArgumentException(
+            "an alarm's 'at' must be a time like 2027-01-10T08:30:00Z");
+      }
+      boolean isDue = time.isBefore(Instant.now());
+      require(
+          !isDue || dueAlarms != null,
+          "it has an alarm whose time has passed. Give --due-alarms=ring or --due-alarms=drop");
+      if (!isDue || dueAlarms == DueAlarms.RING) {
+        alarms = alarms.with(alarm.get("name").asString(), time);
+      }
+    }
+    if (!alarms.encode().isEmpty()) {
+      put(AlarmTable.KEY, alarms.encode());
+    }
+  }
+
+  /** An export may come from anybody, so it must not make this command read other files. */
+  private void addDatabase(Members entry) throws IOException {
+    require(!hasDatabase, "an object has only one database");
+    require(
+        entry.has("stored"),
+        "a database needs the 'stored' record of its migrations, which an export writes");
+    hasDatabase = true;
+    String name = entry.text("database");
+    ByteString notes = entry.bytes("stored");
+    try {
+      Path file = folder.resolve(name).toRealPath();
+      require(file.startsWith(folder.toRealPath()), "it lies outside the import's folder");
+      SqliteFile.read(file, notes, this::put);
+    } catch (IllegalArgumentException | FileSystemException e) {
+      String why = e instanceof NoSuchFileException ? "there is no such file" : e.getMessage();
+      throw new IllegalArgumentException(
+          "the database %s cannot be used: %s".formatted(name, why), e);
+    }
+  }
+
+  private void put(ByteString key, ByteString value) throws IOException {
+    require(
+        !key.isEmpty() && !StateKeys.isLasting(key), "a row has a key that is not an object's own");
+    hash = Hashes.mix(hash + Hashes.of(key.toByteArray(), key.size()));
+    hash = Hashes.mix(hash + Hashes.of(value.toByteArray(), value.size()));
+    pieces.add(Entry.newBuilder().setKey(key).setValue(value).build());
+  }
+
+  /** Returns a hash of all the rows. */
+  long finish() throws IOException {
+    for (String map : maps) {
+      put(new MapHead(map).storedKey(), MapHead.UNCOUNTED);
+    }
+    for (Map.Entry<String, Extent> log : logs.entrySet()) {
+      put(
+          new LogHead(log.getKey()).storedKey(),
+          LogHead.valueOf(log.getValue().first(), log.getValue().size()));
+    }
+    return hash;
+  }
+}

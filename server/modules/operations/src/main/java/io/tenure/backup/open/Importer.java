@@ -1,0 +1,245 @@
+package io.tenure.backup.open;
+
+import static java.util.Comparator.comparingLong;
+
+import io.tenure.admin.RestoreClient;
+import io.tenure.backup.BackupException;
+import io.tenure.backup.PieceFiles;
+import io.tenure.backup.Pipeline;
+import io.tenure.backup.StateUpload;
+import io.tenure.backup.open.LineReader.BadLine;
+import io.tenure.backup.open.LineReader.Line;
+import io.tenure.wire.Formats;
+import io.tenure.wire.ImportBatch;
+import io.tenure.wire.RestoreHead;
+import io.tenure.wire.RestoreHead.Stage;
+import io.tenure.wire.RestorePieces;
+import io.tenure.wire.RestoreRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Sends an import's objects to an edge. Small ones go hundreds to a request, and each becomes one
+ * commit. A large one is uploaded as a restore is.
+ */
+final class Importer {
+  /** Enough to keep a cluster busy whose commits take a round trip between continents. */
+  private static final int BATCHES_AT_ONCE = 32;
+
+  private static final int BATCH_BYTES = 256 << 10;
+  private static final int MOST_NAMED = 10;
+  private static final Duration PAUSE = Duration.ofMillis(200);
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+
+  private enum Fate {
+    CREATED,
+    SAME,
+    DIFFERS,
+    REFUSED
+  }
+
+  private record Result(Line line, Fate fate, String why) {}
+
+  private final RestoreClient cluster;
+  private final Duration patience;
+  private final Consumer<String> progress;
+  private final Map<Fate, Long> counts = new EnumMap<>(Fate.class);
+  private final long startNanos = System.nanoTime();
+  private long toldNanos = startNanos;
+
+  /** All before this one are done. */
+  private long nextLine;
+
+  /** The first, or null. */
+  private BadLine refusal;
+
+  Importer(RestoreClient cluster, Duration patience, long firstLine, Consumer<String> progress) {
+    this.cluster = cluster;
+    this.patience = patience;
+    this.nextLine = firstLine;
+    this.progress = progress;
+  }
+
+  /** Stops at the first line that is refused. Returns what has gone wrong, if anything has. */
+  Optional<String> load(LineReader lines) throws IOException, InterruptedException {
+    try (var batches = new Pipeline<List<Result>>(BATCHES_AT_ONCE)) {
+      Optional<BadLine> unreadable = sendAll(lines, batches);
+      while (!batches.isEmpty()) {
+        batches.take().forEach(this::count);
+      }
+      refusal = refusal != null ? refusal : unreadable.orElse(null);
+    } catch (BackupException e) {
+      return Optional.of("%s. To go on, give --from-line %d".formatted(e.getMessage(), nextLine));
+    }
+    progress.accept(
+        "Created %d objects in %.1f s. %d were there already."
+            .formatted(
+                countOf(Fate.CREATED), (System.nanoTime() - startNanos) / 1e9, countOf(Fate.SAME)));
+    if (refusal != null) {
+      return Optional.of(
+          "line %1$d is refused: %2$s. To go on, give --from-line %1$d"
+              .formatted(refusal.number, refusal.getMessage()));
+    }
+    return Optional.of(countOf(Fate.DIFFERS))
+        .filter(it -> it > 0)
+        .map(it -> it + " objects exist with another state, and were left as they are");
+  }
+
+  private Optional<BadLine> sendAll(LineReader lines, Pipeline<List<Result>> batches)
+      throws BackupException, IOException, InterruptedException {
+    List<Line> batch = new ArrayList<>();
+    int bytes = 0;
+    try {
+      for (Optional<Line> next = lines.next();
+          next.isPresent() && refusal == null;
+          next = lines.next()) {
+        Line line = next.get();
+        int itsBytes = line.pieces().finish() > 1 ? BATCH_BYTES : itemOf(line).getSerializedSize();
+        if (bytes + itsBytes > BATCH_BYTES || batch.size() == RestorePieces.MOST_IMPORTED_AT_ONCE) {
+          start(batch, batches);
+          batch = new ArrayList<>();
+          bytes = 0;
+        }
+        batch.add(line);
+        bytes += itsBytes;
+      }
+      return Optional.empty();
+    } catch (BadLine e) {
+      return Optional.of(e);
+    } finally {
+      if (refusal == null) {
+        start(batch, batches);
+      }
+    }
+  }
+
+  private void start(List<Line> batch, Pipeline<List<Result>> batches)
+      throws BackupException, IOException, InterruptedException {
+    if (batches.isFull()) {
+      batches.take().forEach(this::count);
+    }
+    if (!batch.isEmpty()) {
+      batches.start(batch, this::send);
+    }
+  }
+
+  private void count(Result result) {
+    long count = counts.merge(result.fate(), 1L, Long::sum);
+    if (result.fate() == Fate.REFUSED && refusal == null) {
+      refusal = new BadLine(result.line().number(), result.why());
+    } else if (result.fate() == Fate.DIFFERS && count <= MOST_NAMED) {
+      progress.accept(
+          "Line %d: %s exists with another state."
+              .formatted(
+                  result.line().number(), result.line().object().replaceAll("\\p{Cc}", "?")));
+    }
+    nextLine = refusal == null ? result.line().number() + 1 : refusal.number;
+    if (System.nanoTime() - toldNanos > PROGRESS_INTERVAL.toNanos()) {
+      toldNanos = System.nanoTime();
+      progress.accept("All before line %d are done.".formatted(nextLine));
+    }
+  }
+
+  private long countOf(Fate fate) {
+    return counts.getOrDefault(fate, 0L);
+  }
+
+  /** For a large object, the item only gives the name its home. */
+  private static ImportBatch.Item itemOf(Line line) throws IOException {
+    RestoreRequest.Builder request = RestoreRequest.newBuilder();
+    if (line.pieces().finish() == 1) {
+      request.setFormat(Formats.NEWEST).setOnlyCreates(true).setPieces(1);
+      request.setLastEvent(line.lastEvent()).setPiece(line.pieces().read(0));
+    }
+    return ImportBatch.Item.newBuilder()
+        .setObject(line.object())
+        .setHome(line.home())
+        .setRequest(request.build().toByteString())
+        .build();
+  }
+
+  /** The results are in the order of the lines. */
+  private List<Result> send(List<Line> batch)
+      throws BackupException, IOException, InterruptedException {
+    List<Result> results = new ArrayList<>();
+    long progressNanos = System.nanoTime();
+    for (List<Line> left = batch; !left.isEmpty(); ) {
+      JsonNode answers = ask(left);
+      List<Line> again = new ArrayList<>();
+      String obstacle = "";
+      for (int i = 0; i < left.size(); i++) {
+        JsonNode answer = answers.path(i);
+        if (answer.path("retryable").asBoolean(false)) {
+          again.add(left.get(i));
+          obstacle = answer.path("detail").asString("");
+        } else {
+          results.add(resultOf(left.get(i), answer));
+        }
+      }
+      progressNanos = again.size() < left.size() ? System.nanoTime() : progressNanos;
+      if (System.nanoTime() - progressNanos > patience.toNanos()) {
+        throw new BackupException(
+            "the cluster has taken nothing for %d s: %s".formatted(patience.toSeconds(), obstacle));
+      } else if (!again.isEmpty()) {
+        Thread.sleep(PAUSE);
+      }
+      left = again;
+    }
+    results.sort(comparingLong(it -> it.line().number()));
+    return results;
+  }
+
+  private JsonNode ask(List<Line> lines) throws BackupException, IOException, InterruptedException {
+    ImportBatch.Builder request = ImportBatch.newBuilder();
+    for (Line line : lines) {
+      request.addItems(itemOf(line));
+    }
+    try {
+      return JsonMapper.shared()
+          .readTree(cluster.send("POST", "import", request.build().toByteArray()));
+    } catch (RestoreClient.Failed | JacksonException e) {
+      throw new BackupException(e.getMessage());
+    }
+  }
+
+  private Result resultOf(Line line, JsonNode answer)
+      throws BackupException, IOException, InterruptedException {
+    try (PieceFiles pieces = line.pieces()) {
+      if (!answer.has("head")) {
+        return new Result(
+            line, Fate.REFUSED, answer.path("detail").asString("the edge has not answered for it"));
+      }
+      RestoreHead head = RestoreHead.parseFrom(answer.get("head").binaryValue());
+      if (pieces.finish() == 1) {
+        return new Result(
+            line,
+            !head.getMetState() ? Fate.CREATED : head.getIsSameState() ? Fate.SAME : Fate.DIFFERS,
+            "");
+      }
+      RestoreClient target = cluster.forObject(line.object());
+      RestoreHead before = StateUpload.awaitEndOfCopying(target);
+      RestoreRequest.Builder request =
+          RestoreRequest.newBuilder()
+              .setNumber(before.getNumber() + 1)
+              .setId(line.hash())
+              .setLastEvent(line.lastEvent())
+              .setOnlyCreates(true);
+      boolean wasImported = before.getId() == line.hash() && before.getStage() == Stage.DONE;
+      return new Result(
+          line,
+          new StateUpload(target, pieces).tryToRun(request, () -> {})
+              ? Fate.CREATED
+              : wasImported ? Fate.SAME : Fate.DIFFERS,
+          "");
+    }
+  }
+}

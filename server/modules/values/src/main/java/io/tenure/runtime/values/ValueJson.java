@@ -1,0 +1,177 @@
+package io.tenure.runtime.values;
+
+import com.google.protobuf.ByteString;
+import io.tenure.api.Json;
+import io.tenure.runtime.Limits;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalAmount;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Turns a whole stored value into JSON, without the application's classes. Unlike {@link
+ * ValuePrinter}'s text, this is for programs. It does not say which Java types the value had.
+ */
+public final class ValueJson {
+  private static final int MOST_CHARS = 8 * Limits.VALUE_BYTES;
+  private static final int MOST_DEPTH = 1000;
+
+  /** Turning a huge number into digits takes long. */
+  private static final int LARGEST_NUMBER_BYTES = 16 << 10;
+
+  /** These are written as their own text, and any other conversion as what it is stored as. */
+  private static final List<Class<?>> SHOWN_AS_TEXT =
+      List.of(TemporalAccessor.class, TemporalAmount.class, UUID.class);
+
+  private final byte[] bytes;
+  private final ByteSource in;
+  private final StringBuilder text = new StringBuilder();
+  private int depth;
+
+  private ValueJson(byte[] bytes) {
+    this.bytes = bytes;
+    this.in = new ByteSource(bytes);
+  }
+
+  /** Whether the value is stored as JSON, so that {@link #of} loses nothing of it. */
+  public static boolean isText(ByteString stored) {
+    return !stored.isEmpty() && stored.byteAt(0) != ValueCodec.MARKER;
+  }
+
+  /** Empty if the bytes are no whole value, or if its JSON would be far larger than any value. */
+  public static Optional<String> of(ByteString stored) {
+    if (isText(stored)) {
+      return stored.isValidUtf8() ? JsonText.compact(stored.toStringUtf8()) : Optional.empty();
+    }
+    try {
+      var json = new ValueJson(stored.toByteArray());
+      json.in.readFixed(2);
+      json.addValue();
+      return json.in.hasOverrun() ? Optional.empty() : Optional.of(json.text.toString());
+    } catch (RuntimeException _) {
+      // Whoever has a host's key can store anything.
+      return Optional.empty();
+    }
+  }
+
+  private void addValue() {
+    if (++depth > MOST_DEPTH || text.length() > MOST_CHARS) {
+      throw new UnfitValue("it is too large to be shown");
+    }
+    int tag = in.readByte() & ~Tag.REFERENCED;
+    switch (tag) {
+      case Tag.NULL -> text.append("null");
+      case Tag.STRUCT -> addEach("{", "}", this::addMember);
+      case Tag.ARRAY -> addEach("[", "]", this::addValue);
+      case Tag.CONTAINER -> addContainer();
+      case Tag.CONVERTED -> addConverted();
+      case Tag.ENUM -> JsonText.quote(in.readText(), text);
+      case Tag.BYTES -> JsonText.quote(Base64.getEncoder().encodeToString(in.readBytes()), text);
+      case Tag.SUBTYPE -> addOfSubtype(in.readText());
+      case Tag.REFERENCE -> {
+        int offset = in.readCount();
+        int next = in.position();
+        in.seek(offset);
+        addValue();
+        in.seek(next);
+      }
+      default -> addScalar(Scalars.read(tag, in));
+    }
+    depth--;
+  }
+
+  private void addScalar(Object value) {
+    boolean isFraction = value instanceof Double || value instanceof Float;
+    if (value instanceof Boolean
+        || (value instanceof Number number
+            && (!isFraction || Double.isFinite(number.doubleValue())))) {
+      text.append(value);
+    } else {
+      JsonText.quote(value.toString(), text);
+    }
+  }
+
+  private void addMember() {
+    JsonText.quote(in.readText(), text).append(':');
+    addValue();
+  }
+
+  private void addOfSubtype(String name) {
+    if ((in.peek() & ~Tag.REFERENCED) != Tag.STRUCT) {
+      addValue();
+      return;
+    }
+    in.readByte();
+    JsonText.quote(name, text.append("{\"@type\":"));
+    for (int members = in.readCount(); members > 0; members--) {
+      text.append(',');
+      addMember();
+    }
+    text.append('}');
+  }
+
+  private void addContainer() {
+    Container container = Container.withId(in.readByte());
+    if (container.hasComparator) {
+      ValueSkipper.skip(in);
+    }
+    if (container.holdsPairs) {
+      addEach("{", "}", this::addPair);
+    } else if (container == Container.OPTIONAL || container == Container.ATOMIC_REFERENCE) {
+      in.readCount();
+      addValue();
+    } else {
+      addEach("[", "]", this::addValue);
+    }
+  }
+
+  /** A key that is no string becomes one, which holds its JSON. */
+  private void addPair() {
+    int start = text.length();
+    addValue();
+    if (text.charAt(start) != '"') {
+      String key = text.substring(start);
+      text.setLength(start);
+      JsonText.quote(key, text);
+    }
+    text.append(':');
+    addValue();
+  }
+
+  private void addConverted() {
+    int start = in.position() - 1;
+    Class<?> type = Conversions.withId(in.readByte()).type();
+    boolean isJson = type == Json.class || type == JsonNode.class;
+    boolean isNumber = type == BigInteger.class || type == BigDecimal.class;
+    if (!isJson && !isNumber && SHOWN_AS_TEXT.stream().noneMatch(it -> it.isAssignableFrom(type))) {
+      addValue();
+      return;
+    }
+    ValueSkipper.skip(in);
+    if (!isJson && in.position() - start > LARGEST_NUMBER_BYTES) {
+      throw new UnfitValue("it is too large to be shown");
+    }
+    var again = new ByteSource(bytes);
+    again.seek(start);
+    Object restored = new ValueReader(again).read(new DeclaredTypes(null).of(Object.class));
+    if (isJson) {
+      text.append(JsonText.compact(restored.toString()).orElseThrow());
+    } else {
+      addScalar(restored);
+    }
+  }
+
+  private void addEach(String opening, String closing, Runnable addOne) {
+    text.append(opening);
+    for (int count = in.readCount(), i = 0; i < count; i++) {
+      text.append(i == 0 ? "" : ",");
+      addOne.run();
+    }
+    text.append(closing);
+  }
+}
