@@ -111,9 +111,12 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Memory and quarantine](memory-and-quarantine.md)
 - [Holding back what has ended a host](holding-back.md)
 - [Who waits on a late host](late-hosts.md)
+- [Cold hosts on small nodes](cold-hosts.md)
 - [Merging a table's files](merging-tables.md)
 - [Moving objects between shards](moving-objects.md)
 - [Moving shares between shards](moving-shares.md)
+- [Jurisdictions](jurisdictions.md)
+- [Erasure](erasure.md)
 - [Named independent calls](named-calls.md)
 - [The new data path: layouts, buffers and threads](new-data-path.md)
 - [The first write to a new name](new-names.md)

@@ -19,6 +19,7 @@ import io.tenure.testkit.Reply;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +38,8 @@ import tools.jackson.databind.JsonNode;
 class ChangesTest {
   private final Path work = Clusters.emptyFolder("changes-commands");
   private final Commands tenure = new Commands(work, List.of());
-  private final Path app = TestJars.write(work.resolve("app.jar"), Map.of(), Purse.class, Customer.class, Shelf.class);
+  private final Path app =
+      TestJars.write(work.resolve("app.jar"), Map.of(), Purse.class, Customer.class, Shelf.class);
   @AutoClose private final Cluster cluster = start("changes");
   private final Path archive = cluster.folder().resolve("archive");
   private final Client edge = cluster.edge("b");
@@ -49,7 +51,8 @@ class ChangesTest {
 
   @Test
   @Order(1)
-  void objectsMoveAndNodesAndTheReaderAreKilled_anExportAndTheFeedGiveTheFinalState() throws IOException {
+  void objectsMoveAndNodesAndTheReaderAreKilled_anExportAndTheFeedGiveTheFinalState()
+      throws IOException {
     var gone = new Name("shelf", "gone");
     List.of(shelf, gone).forEach(it -> write(it, "put", "Emma"));
     Path cursor = work.resolve("cursor");
@@ -59,7 +62,13 @@ class ChangesTest {
     try (var run = new RecordedRun(edge)) {
       run.awaitMoreOfEach(10);
       warehouse = export(archive, work.resolve("first"));
-      Object[] follow = {"changes", "--after=" + warehouse.cursor, "--cursor-file=" + cursor, urlOf(cluster), "--once"};
+      Object[] follow = {
+        "changes",
+        "--after=" + warehouse.cursor,
+        "--cursor-file=" + cursor,
+        urlOf(cluster),
+        "--once"
+      };
       Program reader = tenure.start(List.of(follow).subList(0, 4).toArray());
       try (reader) {
         Patience.await("the first cursor").until(() -> Files.exists(cursor));
@@ -67,7 +76,8 @@ class ChangesTest {
         run.awaitMoreOfEach(15);
         cluster.restartTheDead();
         changeEveryKindOfState(gone);
-        Patience.await("the deletion in the feed").until(() -> reader.output().contains("\"deleted\":true}\n"));
+        Patience.await("the deletion in the feed")
+            .until(() -> reader.output().contains("\"deleted\":true}\n"));
       }
       String output = reader.output();
       output.substring(0, output.lastIndexOf('\n')).lines().forEach(lines::add);
@@ -87,8 +97,12 @@ class ChangesTest {
         assertThat(warehouse.numberOf(object)).as(text).isEqualTo(before + 1);
       }
     }
-    writes.forEach((counter, made) -> assertThat(warehouse.numberOf("counter/" + counter.name())).isEqualTo(made.size()));
-    assertThat(warehouse.values).isEqualTo(export(archive, last).values).doesNotContainKey("shelf/gone");
+    writes.forEach(
+        (counter, made) ->
+            assertThat(warehouse.numberOf("counter/" + counter.name())).isEqualTo(made.size()));
+    assertThat(warehouse.values)
+        .isEqualTo(export(archive, last).values)
+        .doesNotContainKey("shelf/gone");
     assertThat(String.join("\n", lines))
         .contains(
             "\"database\":true,\"events\":[7]",
@@ -98,7 +112,11 @@ class ChangesTest {
   }
 
   private void changeEveryKindOfState(Name gone) {
-    edge.insist(customer.post("fill", "{\"from\": 0, \"count\": 3000, \"title\": \"good\"}").withKey("fill")).value();
+    edge.insist(
+            customer
+                .post("fill", "{\"from\": 0, \"count\": 3000, \"title\": \"good\"}")
+                .withKey("fill"))
+        .value();
     edge.insist(customer.post("pay", "{\"cents\": 7}").withKey("pay")).value();
     write(shelf, "replaceAll", "Ulysses");
     write(shelf, "put", "Beloved");
@@ -125,7 +143,8 @@ class ChangesTest {
     assertThat(objects).hasSize(8).allMatch(it -> it.startsWith("shelf/"));
     assertThat(changes("after=yesterday").status()).isEqualTo(400);
     assertThat(changes("tpye=shelf").status()).isEqualTo(400);
-    assertThat(changes("after=1@00000000-0000-0000-0000-000000000000").body()).contains("another cluster's");
+    assertThat(changes("after=1@00000000-0000-0000-0000-000000000000").body())
+        .contains("another cluster's");
   }
 
   @Test
@@ -138,24 +157,34 @@ class ChangesTest {
     try (Cluster other = start("changes-imported")) {
       Client its = other.edge("c");
       try (Program loading = tenure.start("import", last, urlOf(other))) {
-        Patience.await("the first objects").until(() -> its.get("/v1/admin/objects/purse").body().contains("many"));
+        Patience.await("the first objects")
+            .until(() -> its.get("/v1/admin/objects/purse").body().contains("many"));
         other.node("a-node-1").kill();
         assertThat(loading.awaitExit()).as(loading.output()).isZero();
       }
       other.restartTheDead();
 
-      assertThat(its.insist(customer.get("summary")).body()).isEqualTo(edge.insist(customer.get("summary")).body()).contains("7 cents, 3000 issues");
-      assertThat(its.insist(shelf.get("describe")).body()).isEqualTo(edge.insist(shelf.get("describe")).body()).contains("[Long, Integer");
+      assertThat(its.insist(customer.get("summary")).body())
+          .isEqualTo(edge.insist(customer.get("summary")).body())
+          .contains("7 cents, 3000 issues");
+      assertThat(its.insist(shelf.get("describe")).body())
+          .isEqualTo(edge.insist(shelf.get("describe")).body())
+          .contains("[Long, Integer");
       Path again = work.resolve("again");
-      assertThat(export(other.folder().resolve("archive"), again).values).isEqualTo(new States(last).values);
-      assertThat(again.resolve("objects.jsonl")).content().contains("{\"alarms\":[{\"name\":\"dust\"");
-      assertThat(again.resolve("databases/1.sqlite")).hasSameBinaryContentAs(last.resolve("databases/1.sqlite"));
+      assertThat(export(other.folder().resolve("archive"), again).values)
+          .isEqualTo(new States(last).values);
+      assertThat(again.resolve("objects.jsonl"))
+          .content()
+          .contains("{\"alarms\":[{\"name\":\"dust\"");
+      assertThat(again.resolve("databases/1.sqlite"))
+          .hasSameBinaryContentAs(last.resolve("databases/1.sqlite"));
       assertThat(tenure.succeed("import", last, urlOf(other))).contains("Created 0 objects");
 
       its.insist(customer.post("pay", "{\"cents\": 1}").withKey("more")).value();
       assertThat(its.insist(customer.get("summary")).body()).contains("8 cents");
       its.insist(add(new Name("purse", "many/5"), 1).withKey("more")).value();
-      assertThat(tenure.fail("import", last, urlOf(other))).contains("purse/many/5 exists with another state");
+      assertThat(tenure.fail("import", last, urlOf(other)))
+          .contains("purse/many/5 exists with another state");
       assertThat(totalOf(new Name("purse", "many/5"), its)).isEqualTo(6);
     }
   }
@@ -168,12 +197,16 @@ class ChangesTest {
         Map.of(
             "{\"object\": \"purse/x\", \"entries\": [}", "not JSON",
             "{\"object\": \"purse/x\", \"entires\": []}", "'entires'",
-            "{\"object\": \"nothing/x\", \"entries\": [{\"cell\": \"a\", \"value\": 1}]}", "nothing",
-            "{\"object\": \"purse/x\", \"entries\": [{\"database\": \"../changes/a-node-1.log\", \"stored\": \"\"}]}", "cannot be used",
-            "{\"object\": \"shelf/x\", \"entries\": [{\"alarms\": [{\"name\": \"late\", \"at\": \"2020-01-01T00:00:00Z\"}]}]}", "--due-alarms");
+            "{\"object\": \"nothing/x\", \"entries\": [{\"cell\": \"a\", \"value\": 1}]}",
+                "nothing",
+            "{\"object\": \"purse/x\", \"entries\": [{\"database\": \"../changes/a-node-1.log\", \"stored\": \"\"}]}",
+                "cannot be used",
+            "{\"object\": \"shelf/x\", \"entries\": [{\"alarms\": [{\"name\": \"late\", \"at\": \"2020-01-01T00:00:00Z\"}]}]}",
+                "--due-alarms");
     for (var wrong : reasons.entrySet()) {
       Files.write(file, List.of(purse("before", 1), wrong.getKey(), purse("after", 2)));
-      assertThat(tenure.fail("import", file, urlOf(cluster))).contains("line 2 is refused", wrong.getValue());
+      assertThat(tenure.fail("import", file, urlOf(cluster)))
+          .contains("line 2 is refused", wrong.getValue());
     }
     assertThat(totalOf(new Name("purse", "before"), edge)).isEqualTo(1);
 
@@ -189,11 +222,14 @@ class ChangesTest {
     tenure.succeed("import", file, "--from-line=2", "--due-alarms=ring", urlOf(cluster));
     assertThat(totalOf(new Name("purse", "after"), edge)).isEqualTo(2);
     Patience.await("the alarm")
-        .until(() -> edge.insist(new Name("shelf", "x").get("describe")).value().asString(), it -> it.startsWith("late|1 [Book[title=T, price=2.50") && it.endsWith("|1 [first]"));
+        .until(
+            () -> edge.insist(new Name("shelf", "x").get("describe")).value().asString(),
+            it -> it.startsWith("late|1 [Book[title=T, price=2.50") && it.endsWith("|1 [first]"));
   }
 
   private static String purse(String name, long balance) {
-    return "{\"object\": \"purse/%s\", \"entries\": [{\"cell\": \"balance\", \"value\": %d}]}".formatted(name, balance);
+    return "{\"object\": \"purse/%s\", \"entries\": [{\"cell\": \"balance\", \"value\": %d}]}"
+        .formatted(name, balance);
   }
 
   private States export(Path from, Path to) throws IOException {
@@ -206,7 +242,8 @@ class ChangesTest {
   }
 
   private void write(Name object, String method, String title) {
-    edge.insist(object.post(method, "{\"title\": \"%s\"}".formatted(title)).withKey(Keys.timed())).value();
+    edge.insist(object.post(method, "{\"title\": \"%s\"}".formatted(title)).withKey(Keys.timed()))
+        .value();
   }
 
   private Cluster start(String name) {

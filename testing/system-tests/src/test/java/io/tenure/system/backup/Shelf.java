@@ -1,5 +1,6 @@
 package io.tenure.system.backup;
 
+import io.tenure.api.Alarm;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
@@ -55,6 +56,12 @@ public final class Shelf extends DurableObject {
             .map(it -> it.getClass().getSimpleName())
             .toList();
     return "%s|%d %s %s|%d %s"
-        .formatted(label.get(), books.size(), books.first(10).values(), classes, visits.size(), visits.last(5));
+        .formatted(
+            label.get(),
+            books.size(),
+            books.first(10).values(),
+            classes,
+            visits.size(),
+            visits.last(5));
   }
 }

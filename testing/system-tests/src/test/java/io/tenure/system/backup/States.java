@@ -42,7 +42,8 @@ final class States {
     }
     var state = values.computeIfAbsent(object, _ -> new HashMap<>());
     for (JsonNode entry : line.path("entries")) {
-      String field = entry.path(entry.has("map") ? "map" : entry.has("log") ? "log" : "cell").asString("");
+      String field =
+          entry.path(entry.has("map") ? "map" : entry.has("log") ? "log" : "cell").asString("");
       var place = List.of(field, entry.path(entry.has("key") ? "key" : "index").asString(""));
       if (entry.has("cleared")) {
         state.keySet().removeIf(it -> it.getFirst().equals(field));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.system.Clusters;
 import io.tenure.system.TestJars;
 import io.tenure.testkit.Cluster;
+import io.tenure.testkit.Name;
 import io.tenure.testkit.Node;
 import io.tenure.testkit.Program;
 import java.io.IOException;
@@ -18,7 +19,9 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
-/** The clocks are close enough for each leader to go by its own, and far apart for a transaction. */
+/**
+ * The clocks are close enough for each leader to go by its own, and far apart for a transaction.
+ */
 @Order(3)
 class WrongClocksTest {
   private static final String SHIM =
@@ -43,12 +46,15 @@ class WrongClocksTest {
   private final Path app = TestJars.write(work.resolve("app.jar"), Map.of(), Purse.class);
 
   @AutoClose
-  private final Cluster cluster = Clusters.start("wrong-clocks", "--app=" + app, "--app=examples/quillroom/target/quillroom.jar");
+  private final Cluster cluster =
+      Clusters.start(
+          "wrong-clocks", "--app=" + app, "--app=examples/quillroom/target/quillroom.jar");
 
   WrongClocksTest() throws IOException {}
 
   @Test
-  void regionsClocksDisagree_everyMomentHasWholeTransactions_andMovedObjectsOnlyGoForward() throws IOException {
+  void regionsClocksDisagree_everyMomentHasWholeTransactions_andMovedObjectsOnlyGoForward()
+      throws IOException {
     cluster.kill(cluster.nodes());
     restartShifted(cluster.node("a-node-1"), -400);
     restartShifted(cluster.node("b-node-1"), 400);
@@ -70,10 +76,12 @@ class WrongClocksTest {
         var states = new States(folder);
         assertThat(run.purses.stream().map(it -> states.numberOf("purse/" + it.name())).toList())
             .doesNotContain(0L)
-            .satisfies(all -> assertThat(all.stream().mapToLong(it -> it).sum()).as("%s", all).isZero());
+            .satisfies(
+                all -> assertThat(all.stream().mapToLong(it -> it).sum()).as("%s", all).isZero());
         for (Name counter : run.writes.keySet()) {
           String object = "counter/" + counter.name();
-          assertThat(states.numberOf(object)).isGreaterThanOrEqualTo(before == null ? 1 : before.numberOf(object));
+          assertThat(states.numberOf(object))
+              .isGreaterThanOrEqualTo(before == null ? 1 : before.numberOf(object));
         }
         before = states;
       }
@@ -83,7 +91,16 @@ class WrongClocksTest {
   private void restartShifted(Node node, int millis) throws IOException {
     Path source = Files.writeString(work.resolve("clock.c"), SHIM);
     Path library = work.resolve("clock" + millis + ".so");
-    List<String> command = List.of("cc", "-shared", "-fPIC", "-DMILLIS=" + millis, "-o", "" + library, "" + source, "-ldl");
+    List<String> command =
+        List.of(
+            "cc",
+            "-shared",
+            "-fPIC",
+            "-DMILLIS=" + millis,
+            "-o",
+            "" + library,
+            "" + source,
+            "-ldl");
     try (Program compiler = Program.start(work.resolve("cc.log"), command)) {
       assertThat(compiler.awaitExit()).as(compiler.output()).isZero();
     }

@@ -85,6 +85,11 @@ record RestoreRows(Turn turn) {
     } else if (request.getNumber() != 0 && request.getFormat() < layout.map().getFormat()) {
       return Replies.error(
           Status.BAD_REQUEST, "this command is older than the cluster. Use the nodes' release");
+    } else if ((request.getNumber() != 0 || request.getOnlyCreates())
+        && request.getErasures() < head().getErasures()) {
+      return Replies.error(
+          Status.BAD_REQUEST,
+          "the object has been erased since then, so that state cannot come back");
     }
     if (request.getOnlyCreates() && request.getNumber() == 0) {
       return replyWith(create(request, objectExists.getAsBoolean(), type));
@@ -104,6 +109,7 @@ record RestoreRows(Turn turn) {
           RestoreHead.newBuilder()
               .setNumber(request.getNumber())
               .setId(request.getId())
+              .setErasures(Math.max(head().getErasures(), request.getErasures()))
               .setPieces(request.getPieces())
               .setLastEvent(request.getLastEvent())
               .setReplacedAtEvent(head().getReplacedAtEvent())
@@ -207,6 +213,14 @@ record RestoreRows(Turn turn) {
           .forEach(index -> turn.delete(RestorePieces.keyOf(index)));
       put(head.toBuilder().clearArrived().setStage(Stage.NONE));
     }
+  }
+
+  /** Returns how many the object has had now. */
+  long noteErasure() {
+    long count = head().getErasures() + 1;
+    put(head().toBuilder().setErasures(count));
+    turn.setErasures(count);
+    return count;
   }
 
   /** Takes the next step of a restore that is decided. */

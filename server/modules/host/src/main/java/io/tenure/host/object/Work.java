@@ -5,6 +5,7 @@ import io.tenure.cluster.Context;
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.alarms.StepAlarms;
 import io.tenure.host.idempotency.UsualSpelling;
+import io.tenure.host.outbox.DeadLetterRows;
 import io.tenure.host.outbox.DeadLetterWork;
 import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.host.outbox.OutboxDispatcher;
@@ -334,6 +335,25 @@ public sealed interface Work {
       }
       new RestoreRows(turn).discardUpload();
       return new Start.End(noResult());
+    }
+  }
+
+  /** See {@link Methods#ERASE}. */
+  record Erase() implements Work {
+    @Override
+    public Start prepare(Request request, Activation activation, Turn turn) {
+      boolean isFinished = !UnfinishedWork.isIn(turn);
+      var _ = new Delete().prepare(request, activation, turn);
+      new DeadLetterRows(turn).removeAll();
+      ClosedSockets.forgetAll(turn);
+      isFinished &= IncomingMessage.tryToForgetReasonsOfFailures(turn);
+      String result =
+          "{\"erasures\":"
+              + new RestoreRows(turn).noteErasure()
+              + ",\"unfinished\":"
+              + !isFinished
+              + "}";
+      return new Start.End(new Outcome.Returned(ByteString.copyFromUtf8(result)));
     }
   }
 

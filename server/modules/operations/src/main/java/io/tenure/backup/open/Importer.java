@@ -158,7 +158,10 @@ final class Importer {
     RestoreRequest.Builder request = RestoreRequest.newBuilder();
     if (line.pieces().finish() == 1) {
       request.setFormat(Formats.NEWEST).setOnlyCreates(true).setPieces(1);
-      request.setLastEvent(line.lastEvent()).setPiece(line.pieces().read(0));
+      request
+          .setLastEvent(line.lastEvent())
+          .setErasures(line.erasures())
+          .setPiece(line.pieces().read(0));
     }
     return ImportBatch.Item.newBuilder()
         .setObject(line.object())
@@ -231,6 +234,7 @@ final class Importer {
           RestoreRequest.newBuilder()
               .setNumber(before.getNumber() + 1)
               .setId(line.hash())
+              .setErasures(line.erasures())
               .setLastEvent(line.lastEvent())
               .setOnlyCreates(true);
       boolean wasImported = before.getId() == line.hash() && before.getStage() == Stage.DONE;

@@ -35,7 +35,13 @@ final class LineReader implements AutoCloseable {
    * @param hash of its rows
    */
   record Line(
-      long number, String object, String home, long lastEvent, PieceFiles pieces, long hash) {}
+      long number,
+      String object,
+      String home,
+      long lastEvent,
+      long erasures,
+      PieceFiles pieces,
+      long hash) {}
 
   /** Its message is for the operator. */
   static final class BadLine extends Exception {
@@ -108,7 +114,7 @@ final class LineReader implements AutoCloseable {
       }
     }
     var line = new Members(members);
-    line.allowOnly("object", "home", "sequence", "lastEvent");
+    line.allowOnly("object", "home", "sequence", "lastEvent", "erasures");
     String object = line.text("object");
     require(
         object.matches("(?s)[^/.][^/]*/.+") && UTF_8.newEncoder().canEncode(object),
@@ -119,6 +125,7 @@ final class LineReader implements AutoCloseable {
         object,
         line.has("home") ? line.text("home") : "",
         lastEvent,
+        line.has("erasures") ? line.count("erasures") : 0,
         pieces,
         state.finish());
   }

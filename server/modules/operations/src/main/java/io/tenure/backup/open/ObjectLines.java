@@ -97,6 +97,7 @@ final class ObjectLines implements AutoCloseable {
         StringBuilder start = Entries.member("object", name, new StringBuilder("{")).append(',');
         Entries.member("home", object.region(), start);
         start.append(",\"sequence\":").append(object.lease().getSequence());
+        start.append(object.erasures() > 0 ? ",\"erasures\":" + object.erasures() : "");
         out.append(
             start.append(",\"lastEvent\":").append(object.lastEvent()).append(",\"entries\":["));
       }

@@ -35,7 +35,10 @@ final class Contents {
   void write(Commit commit, OpenLease lease) {
     if (commit.deletesObject()) {
       lease.lastEvent = Math.max(lease.lastEvent, commit.rare().getSkipsEventsThrough());
+      lease.erasures = Math.max(lease.erasures, commit.rare().getErasures());
       delete(lease);
+    } else if (commit.rare().getDropsEvents()) {
+      deleteEvents(lease);
     }
     for (int i = 0; i < commit.rare().getClearsCount(); i++) {
       KeyRange keys = commit.rare().getClears(i);
