@@ -36,3 +36,13 @@ Rows alone would have made the replay trivial, but a feed could not tell a write
 ## Yjs rooms
 
 A room could not be restored at all, because its editors upload what it lacks. Renumbering the authors would have broken relative positions that applications store. Comparing clocks misses an editor whose copy differs only by deletions. So the restored document gains one empty struct by a new author, and a copy without it is refused.
+
+## The feed
+
+A cursor for each shard would let one shard go on while another's bucket hangs, but an object that moves would then come out of order, and the cursor would grow with the cluster. One time is enough because logical time follows moves. The price is that the feed is as late as the latest shard.
+
+It is served from the archive and not from the leaders, so a reader that is a week behind costs no store anything.
+
+## Imports
+
+A restore takes three commits and leaves a record in the object. An import of a small object takes one and leaves none: the host refuses it if the object has state, and says whether that is the same. So a repeat needs no idempotency key, and a resumed import needs no file of its own.

@@ -118,6 +118,13 @@ class ChangesTest {
                 .withKey("fill"))
         .value();
     edge.insist(customer.post("pay", "{\"cents\": 7}").withKey("pay")).value();
+    String good = "--at=" + Instant.now();
+    edge.insist(
+            customer
+                .post("fill", "{\"from\": 2900, \"count\": 200, \"title\": \"bad\"}")
+                .withKey("damage"))
+        .value();
+    tenure.succeed("restore", archive, good, "--object=customer/acme", urlOf(cluster));
     write(shelf, "replaceAll", "Ulysses");
     write(shelf, "put", "Beloved");
     write(shelf, "put", "Ivanhoe");
