@@ -209,7 +209,7 @@ final class ObjectsCommand {
     }
     List<String> lines;
     try {
-      lines = Files.readAllLines(list);
+      lines = Files.readString(list).replaceFirst("^\uFEFF", "").lines().toList();
     } catch (IOException e) {
       throw new BackupException("cannot read %s: %s".formatted(list, e));
     }

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -202,16 +203,24 @@ class ChangesTest {
     Path file = work.resolve("lines.jsonl");
     Map<String, String> reasons =
         Map.of(
-            "{\"object\": \"purse/x\", \"entries\": [}", "not JSON",
-            "{\"object\": \"purse/x\", \"entires\": []}", "'entires'",
+            "{\"object\": \"purse/x\", \"entries\": [}",
+            "not JSON",
+            "{\"object\": \"purse/x\", \"entires\": []}",
+            "'entires'",
+            "{\"object\": \"purse/x\"}",
+            "no 'entries'",
+            "{\"object\": \"purse/x\", \"object\": \"purse/y\"}",
+            "twice",
+            purse("x", 1).replace("[", "[{\"cell\": \"balance\", \"value\": 2}, "),
+            "two entries",
             "{\"object\": \"nothing/x\", \"entries\": [{\"cell\": \"a\", \"value\": 1}]}",
-                "nothing",
+            "nothing",
             "{\"object\": \"purse/x\", \"entries\": [{\"database\": \"../changes/a-node-1.log\", \"stored\": \"\"}]}",
-                "cannot be used",
+            "cannot be used",
             "{\"object\": \"shelf/x\", \"entries\": [{\"alarms\": [{\"name\": \"late\", \"at\": \"2020-01-01T00:00:00Z\"}]}]}",
-                "--due-alarms");
+            "--due-alarms");
     for (var wrong : reasons.entrySet()) {
-      Files.write(file, List.of(purse("before", 1), wrong.getKey(), purse("after", 2)));
+      Files.write(file, List.of("\uFEFF" + purse("before", 1), wrong.getKey(), purse("after", 2)));
       assertThat(tenure.fail("import", file, urlOf(cluster)))
           .contains("line 2 is refused", wrong.getValue());
     }
@@ -232,6 +241,51 @@ class ChangesTest {
         .until(
             () -> edge.insist(new Name("shelf", "x").get("describe")).value().asString(),
             it -> it.startsWith("late|1 [Book[title=T, price=2.50") && it.endsWith("|1 [first]"));
+  }
+
+  @Test
+  @Order(5)
+  void aNameIsErasedAndWrittenAgainAtOnce_theFeedHasOnlyItsNewLife_andNoImportUndoesThat()
+      throws IOException {
+    var name = new Name("shelf", "erased");
+    String after = "--after=" + Instant.now();
+    write(name, "put", "first life");
+    Call erase =
+        Call.of("POST", "/v1/admin/erasures").withBody("{\"objects\": [\"shelf/erased\"]}");
+    long round = edge.send(erase).value().get("round").asLong();
+    write(name, "put", "second life");
+    Patience.await("the end of the purge")
+        .until(() -> edge.get("/v1/admin/erasures/" + round).value().get("waitingFor").isNull());
+
+    assertThat(tenure.succeed("changes", after, "--once", urlOf(cluster)))
+        .contains("\"purged\":true", "second life")
+        .doesNotContain("first life");
+    Path file =
+        Files.writeString(
+            work.resolve("erased.jsonl"), purse("erased", 1).replace("purse", "shelf"));
+    assertThat(tenure.fail("import", file, urlOf(cluster))).contains("has been erased");
+  }
+
+  @Test
+  @Order(6)
+  void aBaseAndAShardsNoteAreDeleted_theLeaderWritesThemAgain() throws IOException {
+    try (Stream<Path> files = Files.walk(archive)) {
+      for (Path file :
+          files.filter(it -> it.toString().matches(".*/(rows/.*/.*|shards/[0-9].*)")).toList()) {
+        Files.delete(file);
+      }
+    }
+    Patience.await("a whole archive")
+        .until(
+            () -> {
+              try (Program check =
+                  tenure.start("restore", archive, "--verify-only", "--at=latest")) {
+                return check.awaitExit() == 0;
+              }
+            });
+    assertThat(export(archive, work.resolve("mended")).values)
+        .containsKeys(
+            "shelf/erased", "counter/recorded/0", "counter/recorded/1", "counter/recorded/2");
   }
 
   private static String purse(String name, long balance) {

@@ -24,6 +24,8 @@ public final class Archive {
   /** It sorts just after the slash, and so after all of a folder's files. */
   private static final char AFTER_FOLDER = '0';
 
+  private static final Pattern SHARD = Pattern.compile("shard-([0-9]{1,9})/.*");
+
   final BackupStorage storage;
   private final String cluster;
   private final BackupStorage place;
@@ -45,17 +47,25 @@ public final class Archive {
   /** The clusters that have their history in this place. */
   public static List<String> clustersIn(BackupStorage place) throws IOException {
     List<String> clusters = new ArrayList<>();
-    List<BackupStorage.Listed> next = place.list("", "", 1);
-    while (!next.isEmpty()) {
-      String name = next.getFirst().name();
+    for (String name : firstFileOfEachFolder(place)) {
       Matcher folder = CLUSTER.matcher(name);
       if (folder.matches() && !place.list(folder.group(1) + "/" + Roster.FOLDER, "", 1).isEmpty()) {
         clusters.add(folder.group(1));
       }
+    }
+    return clusters;
+  }
+
+  private static List<String> firstFileOfEachFolder(BackupStorage place) throws IOException {
+    List<String> names = new ArrayList<>();
+    List<BackupStorage.Listed> next = place.list("", "", 1);
+    while (!next.isEmpty()) {
+      String name = next.getFirst().name();
+      names.add(name);
       int slash = name.indexOf('/');
       next = place.list("", slash < 0 ? name : name.substring(0, slash) + AFTER_FOLDER, 1);
     }
-    return clusters;
+    return names;
   }
 
   /**
@@ -83,6 +93,32 @@ public final class Archive {
   }
 
   /** That of all the places which were given. It names the jurisdictions whose places were not. */
+  /**
+   * As {@link #roster}, but it throws if that lacks a shard whose files are there. A copy of the
+   * archive may have lost its empty files, and must not pass for whole.
+   */
+  Roster checkedRoster() throws BackupException, IOException {
+    List<BackupStorage> folders = new ArrayList<>(List.of(storage));
+    for (String jurisdiction : Roster.in(storage).elsewhere()) {
+      if (!jurisdiction.isEmpty()) {
+        place.partFor(jurisdiction).ifPresent(part -> folders.add(part.within(cluster + "/")));
+      }
+    }
+    List<String> files = new ArrayList<>();
+    for (BackupStorage folder : folders) {
+      files.addAll(firstFileOfEachFolder(folder));
+    }
+    // A shard is noted before it writes, so this comes last.
+    Roster roster = roster();
+    for (String file : files) {
+      Matcher shard = SHARD.matcher(file);
+      if (shard.matches() && !roster.shards().contains(Integer.parseInt(shard.group(1)))) {
+        throw ShardFiles.damaged(Roster.FOLDER + shard.group(1), "is missing");
+      }
+    }
+    return roster;
+  }
+
   Roster roster() throws BackupException, IOException {
     Roster all = Roster.in(storage);
     for (String jurisdiction : List.copyOf(all.elsewhere())) {

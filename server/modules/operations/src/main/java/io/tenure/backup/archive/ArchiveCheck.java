@@ -21,7 +21,7 @@ public final class ArchiveCheck {
   /** One sentence for each stretch of time in which the whole cluster can be restored. */
   public static List<String> of(Archive archive)
       throws BackupException, IOException, InterruptedException {
-    Roster roster = archive.roster();
+    Roster roster = archive.checkedRoster();
     long first =
         roster.born().keySet().containsAll(roster.shards())
             ? roster.born().values().stream().min(Long::compare).orElse(0L)

@@ -32,6 +32,11 @@ public final class Archivers implements HistorySink {
   }
 
   @Override
+  public long steadyNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
   public long wallNanos() {
     return Times.now();
   }

@@ -80,6 +80,7 @@ final class BaseKeeper {
     if (delivered == null || (delivered.since() == lookedSince && startNanos - dueNanos < 0)) {
       return;
     }
+    archiver.logWriter.doubtRoster();
     ShardFiles files = archiver.files();
     List<Base> bases = new ArrayList<>(files.bases());
     if (bases.isEmpty() && delivered.isFromBirth()) {
@@ -94,8 +95,11 @@ final class BaseKeeper {
     long listingNanos = System.nanoTime() - startNanos;
     boolean isBroken =
         log.isEmpty() || log.get().end() < end || bases.getLast().term() != delivered.term();
-    if (isBroken) {
-      noteBreak(files, log);
+    if (!bases.isEmpty() && !files.hasAllOf(bases.getLast())) {
+      isBroken = true;
+      noteBreak(files, Optional.of(bases.getLast().time()));
+    } else if (isBroken) {
+      noteBreak(files, log.map(Chain::end));
     }
     if (isBroken || isOutgrown(files, bases.getLast(), log.get(), end)) {
       bases.add(writeBase(files));
@@ -118,12 +122,11 @@ final class BaseKeeper {
         from, bases.stream().map(Base::time).filter(it -> it > from).findFirst().orElse(0L));
   }
 
-  private void noteBreak(ShardFiles files, Optional<Chain> log) throws IOException {
+  private void noteBreak(ShardFiles files, Optional<Long> from) throws IOException {
     brokenNanos = brokenNanos != null ? brokenNanos : System.nanoTime();
-    archiver.logWriter.doubtRoster();
-    if (log.isPresent()) {
-      latestGap = new Gap(log.get().end(), 0);
-      files.storage.write(ShardFiles.GAPS + Times.inName(log.get().end()), new byte[0]);
+    if (from.isPresent()) {
+      latestGap = new Gap(from.get(), 0);
+      files.storage.write(ShardFiles.GAPS + Times.inName(from.get()), new byte[0]);
     }
   }
 

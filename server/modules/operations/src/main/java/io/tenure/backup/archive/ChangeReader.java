@@ -114,7 +114,7 @@ public final class ChangeReader {
   private void advance() throws BackupException, IOException, InterruptedException {
     List<Track> behind = tracks.values().stream().filter(it -> it.reached <= position).toList();
     List<Optional<BackupException>> holes = Parallel.map(behind, FILES_AT_ONCE, this::readOn);
-    Roster roster = archive.roster();
+    Roster roster = tracks.isEmpty() ? archive.checkedRoster() : archive.roster();
     boolean isNew = false;
     for (int shard : roster.shards()) {
       Track track = tracks.get(shard);

@@ -82,7 +82,7 @@ public final class Moment {
     long deadlineNanos = System.nanoTime() + LONGEST_WAIT.toNanos();
     Map<Integer, Part> byShard = new TreeMap<>();
     // A shard is noted before any other's log passes its birth, so the last look must come last.
-    for (Roster roster = archive.roster();
+    for (Roster roster = archive.checkedRoster();
         !byShard.keySet().containsAll(roster.shards());
         roster = archive.roster()) {
       Roster known = roster;

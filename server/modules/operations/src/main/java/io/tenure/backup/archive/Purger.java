@@ -20,15 +20,18 @@ import io.tenure.wire.PurgeState;
 import io.tenure.wire.RemovedHistory;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
  * Takes the objects of the map's purges out of a shard's files, and out of retired shards'.
  *
  * <p>Only a base can say what an erased object has been given since. So the shard gets a new one,
- * and all that is older is scrubbed. Every step may be repeated, by this leader or by the next.
+ * and all that is older is scrubbed, but for the commits of {@link LaterLives}. Every step may be
+ * repeated, by this leader or by the next.
  */
 final class Purger {
   private final Archiver archiver;
@@ -68,19 +71,20 @@ final class Purger {
     RemovedHistory mark = markOf(map, done, endedRound);
     Removals removals = Removals.of(List.of(mark));
     ShardFiles own = archiver.files();
+    Map<String, Long> erasures = erasuresIn(map, done, endedRound);
     if (base == null && mentions(own, removals)) {
       base = archiver.baseKeeper.writeBase(own);
     }
     if (base != null && !archiver.logWriter.hasClosedFilesUpTo(base.time())) {
       return;
     } else if (base != null) {
-      scrub(own, mark, base.time());
+      scrub(own, mark, new LaterLives(erasures), base.time());
     }
     if (archiver.looksAfterRetired()) {
       Archive archive = archiver.archive();
       for (int shard : archiver.neighboursAmong(map.getRetiredShardsList())) {
         if (mentions(archive.shard(shard), removals)) {
-          scrub(archive.shard(shard), mark, endedBy);
+          scrub(archive.shard(shard), mark, new LaterLives(erasures), endedBy);
         }
       }
     }
@@ -90,16 +94,30 @@ final class Purger {
   /** A jurisdiction's own shards keep the objects that have come in. */
   private RemovedHistory markOf(ClusterMap map, long afterRound, long lastRound) {
     RemovedHistory.Builder mark = RemovedHistory.newBuilder();
-    for (Purge purge : map.getPurgesList()) {
-      if (purge.getRound() > afterRound && purge.getRound() <= lastRound) {
-        mark.addAllErased(purge.getObjectsList());
-        Jurisdictions.in(map)
-            .named(purge.getJurisdiction())
-            .filter(_ -> archiver.jurisdiction.isEmpty())
-            .ifPresent(it -> mark.addPrefixes(it.getPrefix()));
-      }
+    for (Purge purge : purgesIn(map, afterRound, lastRound)) {
+      mark.addAllErased(purge.getObjectsList());
+      Jurisdictions.in(map)
+          .named(purge.getJurisdiction())
+          .filter(_ -> archiver.jurisdiction.isEmpty())
+          .ifPresent(it -> mark.addPrefixes(it.getPrefix()));
     }
     return mark.build();
+  }
+
+  private static List<Purge> purgesIn(ClusterMap map, long afterRound, long lastRound) {
+    return map.getPurgesList().stream()
+        .filter(it -> it.getRound() > afterRound && it.getRound() <= lastRound)
+        .toList();
+  }
+
+  private static Map<String, Long> erasuresIn(ClusterMap map, long afterRound, long lastRound) {
+    Map<String, Long> erasures = new HashMap<>();
+    for (Purge purge : purgesIn(map, afterRound, lastRound)) {
+      for (int i = 0; i < purge.getObjectsCount(); i++) {
+        erasures.merge(purge.getObjects(i), purge.getErasures(i), Math::max);
+      }
+    }
+    return erasures;
   }
 
   private boolean mentions(ShardFiles files, Removals removals)
@@ -140,16 +158,24 @@ final class Purger {
   }
 
   /** The mark comes first, so that no reader takes a history that is half scrubbed for whole. */
-  private void scrub(ShardFiles files, RemovedHistory mark, long until)
+  private void scrub(ShardFiles files, RemovedHistory mark, LaterLives later, long until)
       throws NoAnswer, BackupException, IOException, InterruptedException {
     Removals removals = Removals.of(List.of(mark));
     files.storage.write(Removals.FOLDER + Times.inName(until), Sealed.of(mark));
     for (Segment segment : segmentsOf(files)) {
       if (segment.from() < until && hasAny(files, segment, removals)) {
         SegmentFile file = files.read(segment, Selection.EVERYTHING);
+        for (Change change : file.changes()) {
+          later.note(change);
+        }
         List<Change> left =
             file.changes().stream()
-                .map(it -> it.getTime() <= until ? removals.from(it) : it)
+                .map(
+                    it ->
+                        it.getTime() > until
+                                || (later.have(it) && !removals.hasLeft(it.getObject()))
+                            ? it
+                            : removals.from(it))
                 .toList();
         var _ = files.write(segment, new SegmentFile(left, file.keepsNoShares()));
       }

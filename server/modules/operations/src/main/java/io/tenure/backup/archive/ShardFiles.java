@@ -10,7 +10,9 @@ import io.tenure.wire.BaseHeader;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -94,6 +96,22 @@ final class ShardFiles {
       throw damaged(path, "is a copy of another file");
     }
     return new OpenBase(base, header, new BackupReader(storage.within(Base.ROWS), manifest));
+  }
+
+  /** Whether its header is sound, and each of its files is there with the right size. */
+  boolean hasAllOf(Base base) throws IOException {
+    Map<String, Long> sizes = new HashMap<>();
+    storage.listAll(Base.ROWS + base.id() + "/").forEach(it -> sizes.put(it.name(), it.bytes()));
+    try {
+      return open(base).source().chunks().stream()
+          .allMatch(
+              it ->
+                  sizes.getOrDefault(
+                          Base.ROWS + Manifest.fileOf(base.id(), shard, it.number()), -1L)
+                      == it.bytes());
+    } catch (BackupException _) {
+      return false;
+    }
   }
 
   /** Visits the segments that end after this time, by their ends, while the visitor says so. */

@@ -6,6 +6,8 @@ import io.tenure.backup.Scratch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -42,6 +44,13 @@ public final class ImportCommand implements Callable<Integer> {
   private DueAlarms dueAlarms;
 
   @Option(
+      names = "--region",
+      paramLabel = "OLD=NEW",
+      split = ",",
+      description = "Objects whose home is OLD get NEW.")
+  private Map<String, String> regions = new LinkedHashMap<>();
+
+  @Option(
       names = {"-h", "--help"},
       usageHelp = true,
       description = "Shows this help.")
@@ -62,6 +71,7 @@ public final class ImportCommand implements Callable<Integer> {
                 isFolder ? path.resolve(ExportCommand.OBJECTS) : path,
                 firstLine,
                 dueAlarms,
+                regions,
                 scratch)) {
       var importer =
           new Importer(

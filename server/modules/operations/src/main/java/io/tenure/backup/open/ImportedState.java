@@ -1,6 +1,7 @@
 package io.tenure.backup.open;
 
 import static io.tenure.backup.open.LineReader.require;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
 import io.tenure.backup.DueAlarms;
@@ -25,6 +26,7 @@ import java.nio.file.Path;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -48,6 +50,7 @@ final class ImportedState {
   private final Set<String> maps = new LinkedHashSet<>();
   private final Map<String, Extent> logs = new LinkedHashMap<>();
   private final Map<String, String> kindsByField = new HashMap<>();
+  private final Set<Long> keyHashes = new HashSet<>();
   private long hash;
   private boolean hasDatabase;
 
@@ -170,8 +173,10 @@ final class ImportedState {
   private void put(ByteString key, ByteString value) throws IOException {
     require(
         !key.isEmpty() && !StateKeys.isLasting(key), "a row has a key that is not an object's own");
-    hash = Hashes.mix(hash + Hashes.of(key.toByteArray(), key.size()));
-    hash = Hashes.mix(hash + Hashes.of(value.toByteArray(), value.size()));
+    long keyHash = Hashes.of(key.toString(ISO_8859_1));
+    require(keyHashes.add(keyHash), "it has two entries for one cell, key or set of alarms");
+    hash = Hashes.mix(hash + keyHash);
+    hash = Hashes.mix(hash + Hashes.of(value.toString(ISO_8859_1)));
     pieces.add(Entry.newBuilder().setKey(key).setValue(value).build());
   }
 

@@ -26,7 +26,7 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Reads the objects of an import, one at a time. However large one is, it takes little memory. */
+/** Reads the objects of an import, one at a time. It keeps their values in files. */
 final class LineReader implements AutoCloseable {
   /**
    * One object. Whoever gets it closes its pieces.
@@ -55,19 +55,29 @@ final class LineReader implements AutoCloseable {
     }
   }
 
+  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
+
   private final Path folder;
   private final DueAlarms dueAlarms;
+  private final Map<String, String> regions;
   private final Scratch scratch;
   private final long skippedLines;
   private final JsonParser in;
 
   /** The alarms' fate is null if the operator has not said. */
-  LineReader(Path file, long firstLine, DueAlarms dueAlarms, Scratch scratch) throws IOException {
+  LineReader(
+      Path file, long firstLine, DueAlarms dueAlarms, Map<String, String> regions, Scratch scratch)
+      throws IOException {
     this.folder = file.toAbsolutePath().getParent();
     this.dueAlarms = dueAlarms;
+    this.regions = regions;
     this.scratch = scratch;
     this.skippedLines = firstLine - 1;
     InputStream bytes = new BufferedInputStream(Files.newInputStream(file));
+    bytes.mark(BYTE_ORDER_MARK.length);
+    if (!Arrays.equals(bytes.readNBytes(BYTE_ORDER_MARK.length), BYTE_ORDER_MARK)) {
+      bytes.reset();
+    }
     int next = 0;
     for (long lines = 0; lines < skippedLines && next >= 0; lines += next == '\n' ? 1 : 0) {
       next = bytes.read();
@@ -102,19 +112,23 @@ final class LineReader implements AutoCloseable {
     require(in.currentToken() == JsonToken.START_OBJECT, "it is not a JSON object");
     var state = new ImportedState(pieces, folder, dueAlarms);
     Map<String, String> members = new HashMap<>();
+    boolean hasEntries = false;
     for (String name = in.nextName(); name != null; name = in.nextName()) {
       in.nextToken();
       if (name.equals("entries")) {
         require(in.currentToken() == JsonToken.START_ARRAY, "'entries' is not a list");
         while (in.nextToken() != JsonToken.END_ARRAY) {
           state.add(readEntry());
+          hasEntries = true;
         }
       } else {
-        members.put(name, JsonText.ofValueAt(in));
+        readMember(name, members);
       }
     }
     var line = new Members(members);
     line.allowOnly("object", "home", "sequence", "lastEvent", "erasures");
+    require(hasEntries, "it has no 'entries'");
+    String home = line.has("home") ? line.text("home") : "";
     String object = line.text("object");
     require(
         object.matches("(?s)[^/.][^/]*/.+") && UTF_8.newEncoder().canEncode(object),
@@ -123,11 +137,17 @@ final class LineReader implements AutoCloseable {
     return new Line(
         number,
         object,
-        line.has("home") ? line.text("home") : "",
+        regions.getOrDefault(home, home),
         lastEvent,
         line.has("erasures") ? line.count("erasures") : 0,
         pieces,
         state.finish());
+  }
+
+  private void readMember(String name, Map<String, String> members) {
+    require(
+        members.put(name, JsonText.ofValueAt(in)) == null,
+        "it has the member '" + Limits.shorten(name) + "' twice");
   }
 
   private Members readEntry() {
@@ -135,7 +155,7 @@ final class LineReader implements AutoCloseable {
     Map<String, String> members = new HashMap<>();
     for (String name = in.nextName(); name != null; name = in.nextName()) {
       in.nextToken();
-      members.put(name, JsonText.ofValueAt(in));
+      readMember(name, members);
     }
     return new Members(members);
   }

@@ -45,6 +45,17 @@ class ArchiveFilesTest {
   }
 
   @Test
+  void aShardsNoteIsMissing_noReaderTakesTheOthersForAll() throws Exception {
+    write(1, 0, 100, 10);
+    write(2, 0, 100, 20);
+    archive.storage.delete(Roster.FOLDER + 2);
+
+    assertThatThrownBy(() -> timesAfter(0)).hasMessageContaining("shards/2");
+    assertThatThrownBy(() -> new Moment(archive, 50)).hasMessageContaining("shards/2");
+    assertThatThrownBy(() -> ArchiveCheck.of(archive)).hasMessageContaining("shards/2");
+  }
+
+  @Test
   void oneShardIsBehind_noOthersChangeOvertakesIt() throws Exception {
     write(1, 0, 100, 10, 60);
     write(2, 0, 50, 20);

@@ -154,9 +154,7 @@ public final class SqliteFile implements AutoCloseable {
   }
 
   private static void adaptHeader(ByteBuffer header, int pages) {
-    require(
-        Arrays.equals(header.array(), 0, MAGIC.length, MAGIC, 0, MAGIC.length),
-        "it is no SQLite file");
+    require(header.slice(0, MAGIC.length).equals(ByteBuffer.wrap(MAGIC)), "it is no SQLite file");
     require(
         header.getChar(PAGE_SIZE_AT) == PageDiff.PAGE_BYTES && header.get(RESERVED_BYTES_AT) == 0,
         "its pages must have 4 KiB");

@@ -24,11 +24,17 @@ final class HistoryClock {
   private static final long MOST_AHEAD_NANOS = Duration.ofDays(1).toNanos();
 
   private final HistorySink sink;
-  private long correctionNanos;
   private long heard;
+
+  /**
+   * The wall clock less the steady one, as of the last comparison. A step counts only after the
+   * next.
+   */
+  private long offsetNanos;
 
   HistoryClock(HistorySink sink) {
     this.sink = sink;
+    this.offsetNanos = sink.wallNanos() - sink.steadyNanos();
   }
 
   void hear(long time) {
@@ -51,11 +57,11 @@ final class HistoryClock {
         chosen = peers[0];
       }
     }
-    correctionNanos = chosen - own;
+    offsetNanos = chosen - sink.steadyNanos();
   }
 
   long wallNanos() {
-    return sink.wallNanos() + correctionNanos;
+    return sink.steadyNanos() + offsetNanos;
   }
 
   HistoryStamp stamp() {

@@ -8,6 +8,9 @@ public interface HistorySink {
    */
   long wallNanos();
 
+  /** As {@link System#nanoTime}. */
+  long steadyNanos();
+
   /** How much may wait for the archive, before further changes are no longer kept. */
   long mostBytes();
 

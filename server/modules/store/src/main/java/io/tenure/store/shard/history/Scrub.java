@@ -114,7 +114,10 @@ public final class Scrub {
         ofState(write.getKey(), write.getValue()).ifPresent(it -> left.put(write.getKey(), it));
       }
     }
-    left.rare().setDeletesObject(true).setSkipsEventsThrough(commit.rare().getSkipsEventsThrough());
+    left.rare()
+        .setDeletesObject(true)
+        .setErasures(commit.rare().getErasures())
+        .setSkipsEventsThrough(commit.rare().getSkipsEventsThrough());
     ScrubbedCommit.Builder scrubbed =
         ScrubbedCommit.newBuilder()
             .setCommit(left.build().toByteString())

@@ -14,6 +14,7 @@ class HistoryClockTest {
   private static final long HOUR = MILLISECONDS.toNanos(HOUR_MILLIS);
 
   private long wallNanos = NOW;
+  private long steadyNanos;
 
   private final HistoryClock clock =
       new HistoryClock(
@@ -21,6 +22,11 @@ class HistoryClockTest {
             @Override
             public long wallNanos() {
               return wallNanos;
+            }
+
+            @Override
+            public long steadyNanos() {
+              return steadyNanos;
             }
 
             @Override
@@ -41,7 +47,7 @@ class HistoryClockTest {
   void itHasHeardALaterTime_thatCountsUntilTheWallClockPassesIt() {
     clock.hear(NOW + 5);
     assertThat(clock.stamp().getTime()).isEqualTo(NOW + 5);
-    wallNanos = NOW + 9;
+    steadyNanos += 9;
     assertThat(clock.stamp().getTime()).isEqualTo(NOW + 9);
   }
 
@@ -49,7 +55,7 @@ class HistoryClockTest {
   void aHostClaimsAnAbsurdTime_itPutsTheClockAheadByADayAndOnlyOnce() {
     clock.hear(Long.MAX_VALUE);
     assertThat(clock.stamp().getTime()).isEqualTo(NOW + 24 * HOUR);
-    wallNanos += HOUR;
+    steadyNanos += HOUR;
     assertThat(clock.stamp().getTime()).isEqualTo(NOW + 24 * HOUR);
   }
 
@@ -58,6 +64,14 @@ class HistoryClockTest {
     wallNanos = NOW + HOUR;
     clock.compareWith(List.of(NOW_MILLIS, NOW_MILLIS - 30), NOW);
     assertThat(clock.stamp().getTime()).isEqualTo(NOW);
+  }
+
+  @Test
+  void itsOwnClockIsSteppedBetweenTwoComparisons_thatDatesNoEntry() {
+    clock.compareWith(List.of(NOW_MILLIS, NOW_MILLIS), NOW);
+    wallNanos += HOUR;
+    steadyNanos += 7;
+    assertThat(clock.stamp().getTime()).isEqualTo(NOW + 7);
   }
 
   @Test
