@@ -40,7 +40,7 @@ public final class Pipeline<R> implements AutoCloseable {
     }
   }
 
-  public boolean isFull() {
+  boolean isFull() {
     return started.size() >= atOnce;
   }
 

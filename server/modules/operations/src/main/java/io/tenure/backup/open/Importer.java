@@ -22,6 +22,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -34,6 +35,9 @@ import tools.jackson.databind.json.JsonMapper;
 final class Importer {
   /** Enough to keep a cluster busy whose commits take a round trip between continents. */
   private static final int BATCHES_AT_ONCE = 32;
+
+  /** A slower answer says that the cluster is busy, and well before the request would time out. */
+  private static final Duration PROMPT = Duration.ofSeconds(2);
 
   private static final int BATCH_BYTES = 256 << 10;
   private static final int MOST_NAMED = 10;
@@ -55,6 +59,11 @@ final class Importer {
   private final Map<Fate, Long> counts = new EnumMap<>(Fate.class);
   private final long startNanos = System.nanoTime();
   private long toldNanos = startNanos;
+
+  /** How many batches may be under way. It grows with each prompt answer, and halves otherwise. */
+  private final AtomicInteger window = new AtomicInteger(1);
+
+  private int underWay;
 
   /** All before this one are done. */
   private long nextLine;
@@ -124,10 +133,11 @@ final class Importer {
 
   private void start(List<Line> batch, Pipeline<List<Result>> batches)
       throws BackupException, IOException, InterruptedException {
-    if (batches.isFull()) {
+    for (; underWay >= window.get(); underWay--) {
       batches.take().forEach(this::count);
     }
     if (!batch.isEmpty()) {
+      underWay++;
       batches.start(batch, this::send);
     }
   }
@@ -176,7 +186,9 @@ final class Importer {
     List<Result> results = new ArrayList<>();
     long progressNanos = System.nanoTime();
     for (List<Line> left = batch; !left.isEmpty(); ) {
+      long askedNanos = System.nanoTime();
       JsonNode answers = ask(left);
+      boolean wasPrompt = System.nanoTime() - askedNanos < PROMPT.toNanos();
       List<Line> again = new ArrayList<>();
       String obstacle = "";
       for (int i = 0; i < left.size(); i++) {
@@ -188,6 +200,8 @@ final class Importer {
           results.add(resultOf(left.get(i), answer));
         }
       }
+      boolean hasRoom = wasPrompt && again.isEmpty();
+      window.updateAndGet(it -> Math.clamp(hasRoom ? it + 1 : it / 2, 1, BATCHES_AT_ONCE));
       progressNanos = again.size() < left.size() ? System.nanoTime() : progressNanos;
       if (System.nanoTime() - progressNanos > patience.toNanos()) {
         throw new BackupException(
