@@ -214,7 +214,7 @@ class ChangesTest {
             purse("x", 1).replace("[", "[{\"cell\": \"balance\", \"value\": 2}, "),
             "two entries",
             "{\"object\": \"nothing/x\", \"entries\": [{\"cell\": \"a\", \"value\": 1}]}",
-            "nothing",
+            "no such type",
             "{\"object\": \"purse/x\", \"entries\": [{\"database\": \"../changes/a-node-1.log\", \"stored\": \"\"}]}",
             "cannot be used",
             "{\"object\": \"shelf/x\", \"entries\": [{\"alarms\": [{\"name\": \"late\", \"at\": \"2020-01-01T00:00:00Z\"}]}]}",

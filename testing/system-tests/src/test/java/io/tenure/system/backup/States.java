@@ -32,7 +32,7 @@ final class States {
   /** Returns false for a repeat. */
   boolean apply(JsonNode line) {
     String object = line.required("object").asString();
-    long sequence = line.required("sequence").asLong();
+    long sequence = line.path("sequence").asLong(0);
     if (sequence <= sequences.getOrDefault(object, -1L)) {
       return false;
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.tenure.cluster.Layout;
+import io.tenure.host.code.UnknownType;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.turn.RawSocketRows;
 import io.tenure.host.turn.Turn;
@@ -90,6 +91,8 @@ record RestoreRows(Turn turn) {
       return Replies.error(
           Status.BAD_REQUEST,
           "the object has been erased since then, so that state cannot come back");
+    } else if (request.getOnlyCreates() && type instanceof UnknownType) {
+      return Replies.error(Status.UNKNOWN_TYPE, "there is no such type. Deploy its code first");
     }
     if (request.getOnlyCreates() && request.getNumber() == 0) {
       return replyWith(create(request, objectExists.getAsBoolean(), type));
