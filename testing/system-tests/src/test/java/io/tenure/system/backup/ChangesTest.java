@@ -56,7 +56,7 @@ class ChangesTest {
       throws IOException {
     var gone = new Name("shelf", "gone");
     List.of(shelf, gone).forEach(it -> write(it, "put", "Emma"));
-    Path cursor = work.resolve("cursor");
+    Path cursor = Files.createFile(work.resolve("cursor"));
     List<String> lines = new ArrayList<>();
     States warehouse;
     Map<Name, List<RecordedRun.Write>> writes;
@@ -72,7 +72,7 @@ class ChangesTest {
       };
       Program reader = tenure.start(List.of(follow).subList(0, 4).toArray());
       try (reader) {
-        Patience.await("the first cursor").until(() -> Files.exists(cursor));
+        Patience.await("the first cursor").until(() -> Files.size(cursor) > 0);
         cluster.node("a-node-1").kill();
         run.awaitMoreOfEach(15);
         cluster.restartTheDead();
@@ -105,6 +105,7 @@ class ChangesTest {
         .isEqualTo(export(archive, last).values)
         .doesNotContainKey("shelf/gone");
     assertThat(String.join("\n", lines))
+        .doesNotContain("\"stored\"")
         .contains(
             "\"database\":true,\"events\":[7]",
             """

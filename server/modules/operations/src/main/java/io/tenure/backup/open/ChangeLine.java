@@ -5,6 +5,7 @@ import io.tenure.backup.archive.Times;
 import io.tenure.runtime.fields.FieldRow;
 import io.tenure.runtime.sql.SqliteFile;
 import io.tenure.runtime.values.JsonText;
+import io.tenure.runtime.values.ValueJson;
 import io.tenure.wire.Change;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
@@ -23,6 +24,8 @@ final class ChangeLine {
         Commit.parse(change.hasCommit() ? change.getCommit() : change.getScrubbed().getCommit());
     List<String> entries = new ArrayList<>();
     boolean changesDatabase = false;
+    boolean isPartOfRestore =
+        commit.systemWrites().stream().anyMatch(it -> it.getKey().equals(StateKeys.RESTORE_HEAD));
     for (KeyRange range : commit.rare().getClearsList()) {
       changesDatabase |= SqliteFile.hasRow(range.getFrom());
       FieldRow.mapBetween(range.getFrom(), range.getTo())
@@ -34,7 +37,7 @@ final class ChangeLine {
     for (Entry write : commit.copyOfWrites()) {
       if (SqliteFile.hasRow(write.getKey())) {
         changesDatabase = true;
-      } else if (!StateKeys.isLasting(write.getKey())) {
+      } else if (!StateKeys.isLasting(write.getKey()) && !(isPartOfRestore && isCutShort(write))) {
         Entries.of(write, /* isExact= */ false).ifPresent(entries::add);
       }
     }
@@ -53,6 +56,13 @@ final class ChangeLine {
     lines.append(changesDatabase ? ",\"database\":true" : "");
     addList("events", commit.copyOfEvents().stream().map(ChangeLine::eventOf).toList(), lines);
     lines.append("}\n");
+  }
+
+  /** A restore writes a large value in parts, and only the last makes it whole. */
+  private static boolean isCutShort(Entry write) {
+    return write.hasValue()
+        && FieldRow.of(write.getKey()).isPresent()
+        && ValueJson.of(write.getValue()).isEmpty();
   }
 
   /** Whatever a host has sent, it must not break the line. */

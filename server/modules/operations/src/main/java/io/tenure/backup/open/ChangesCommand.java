@@ -9,7 +9,6 @@ import io.tenure.backup.storage.FolderStorage;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,7 +52,7 @@ public final class ChangesCommand implements Callable<Integer> {
       names = "--cursor-file",
       paramLabel = "FILE",
       description =
-          "Saves the cursor here once its lines are written. If the file exists, it counts instead of --after.")
+          "Saves the cursor here once its lines are written. If the file has one, that counts instead of --after. A pipe's reader must keep its own.")
   private Path cursorFile;
 
   @Option(names = "--once", description = "Ends after the changes from before this command began.")
@@ -78,14 +77,13 @@ public final class ChangesCommand implements Callable<Integer> {
     return 1;
   }
 
-  private void follow(OutputStream out)
+  private void follow(FileOutputStream out)
       throws RestoreClient.Failed, IOException, InterruptedException {
     long end = isOnce ? Times.now() : Long.MAX_VALUE;
     RestoreClient nodes = clusterOptions.connectToEdges();
-    String position =
-        cursorFile != null && Files.exists(cursorFile)
-            ? Files.readString(cursorFile).strip()
-            : after;
+    String saved =
+        cursorFile != null && Files.exists(cursorFile) ? Files.readString(cursorFile).strip() : "";
+    String position = saved.isEmpty() ? after : saved;
     while (true) {
       String path =
           "changes?"
@@ -98,6 +96,7 @@ public final class ChangesCommand implements Callable<Integer> {
       out.write(page.getBytes(UTF_8));
       position = cursor.toString();
       if (cursorFile != null) {
+        syncIfFile(out);
         Path file = cursorFile.toAbsolutePath();
         new FolderStorage(file.getParent())
             .write(file.getFileName().toString(), (position + "\n").getBytes(UTF_8));
@@ -105,6 +104,12 @@ public final class ChangesCommand implements Callable<Integer> {
       if (cursor.time() >= end) {
         return;
       }
+    }
+  }
+
+  private static void syncIfFile(FileOutputStream out) throws IOException {
+    if (Files.isRegularFile(Path.of("/dev/stdout"))) {
+      out.getFD().sync();
     }
   }
 
