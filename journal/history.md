@@ -46,3 +46,16 @@ It is served from the archive and not from the leaders, so a reader that is a we
 ## Imports
 
 A restore takes three commits and leaves a record in the object. An import of a small object takes one and leaves none: the host refuses it if the object has state, and says whether that is the same. So a repeat needs no idempotency key, and a resumed import needs no file of its own.
+
+## Figures
+
+All are from single runs on six cores of a machine that was overloaded by other work, with three nodes and a folder as the archive.
+
+| | |
+|---|---|
+| `peak --scale 0.1` | The archive's own threads took 3.7 of 189 µs a request. Runs with and without it differed by less than their noise |
+| Import of counters | 1.33 million in 150 s |
+| One object of those, with the command's start | 2.3 to 3.7 s to a new name, and 3.9 to 4.9 s in place, where it waits for the moment that undoes it |
+| A list of 2,000 | 8.4 s |
+
+Full `peak`, 4 million objects and an import on 32 cores have not been measured.

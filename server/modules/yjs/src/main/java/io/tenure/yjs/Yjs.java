@@ -248,6 +248,7 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs {
    */
   public void commit(String id, int parts, Optional<Boolean> isEdit) {
     StagedUpdates.Complete update = staged.take(id, parts);
+    storeMarkIfAmong(update::needs);
     MergedUpdates known = outlineWith(updates.all().values());
     if (!known.add(update.outline()) && !update.hasDeletionsInChunks()) {
       update.chunkKeys().forEach(staged::remove);
@@ -444,9 +445,20 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs {
 
   private void store(byte[] update) {
     keepLife();
+    storeMarkIfAmong(() -> new StateVector().addNeedsOf(ByteString.copyFrom(update)));
     updates.put(keyOf(tally.get().updates), update);
     countWritten(1, update.length);
     announce(update);
+  }
+
+  /** What rests on the mark must find it after the next restore too, or in a copy of the room. */
+  private void storeMarkIfAmong(Supplier<StateVector> needs) {
+    Optional<RestoreMark> mark = restoreMark().filter(it -> needs.get().clockOf(it.author()) > 0);
+    if (mark.isPresent()) {
+      byte[] update = mark.get().update().toByteArray();
+      updates.put(keyOf(tally.get().updates), update);
+      countWritten(1, update.length);
+    }
   }
 
   private void countWritten(int count, int bytes) {

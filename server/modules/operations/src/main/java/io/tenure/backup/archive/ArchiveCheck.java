@@ -30,6 +30,10 @@ public final class ArchiveCheck {
     for (int shard : roster.shards()) {
       common = overlapOf(common, joined(spansOf(archive.shard(shard), roster)));
     }
+    if (common.isEmpty()) {
+      throw BackupException.outsideHistory(
+          "the archive has no moment at which every shard has its files");
+    }
     return common.stream()
         .map(
             it ->
