@@ -35,7 +35,7 @@ Rows alone would have made the replay trivial, but a feed could not tell a write
 
 ## Yjs rooms
 
-A room could not be restored at all, because its editors upload what it lacks. Renumbering the authors would have broken relative positions that applications store. Comparing clocks misses an editor whose copy differs only by deletions. So the restored document gains one empty struct by a new author, and a copy without it is refused.
+A room could not be restored at all, because its editors upload what it lacks. Renumbering the authors would have broken relative positions that applications store. Comparing clocks misses an editor whose copy differs only by deletions. So the restored document gains one empty struct by a new author, and a copy without it is refused. At first that struct was never stored. Editors count it as deleted and send that deletion, which then had no struct after a second restore, and the room refused every edit. It is now stored once an update rests on it.
 
 ## The feed
 
@@ -57,5 +57,7 @@ All are from single runs on six cores of a machine that was overloaded by other 
 | Import of counters | 1.33 million in 150 s |
 | One object of those, with the command's start | 2.3 to 3.7 s to a new name, and 3.9 to 4.9 s in place, where it waits for the moment that undoes it |
 | A list of 2,000 | 8.4 s |
+| The feed, from the start | 1.49 million lines within 15 s |
+| Export | It had written 312,000 objects when it was stopped after 70 s |
 
 Full `peak`, 4 million objects and an import on 32 cores have not been measured.

@@ -92,7 +92,6 @@ public final class Archive {
     return cluster;
   }
 
-  /** That of all the places which were given. It names the jurisdictions whose places were not. */
   /**
    * As {@link #roster}, but it throws if that lacks a shard whose files are there. A copy of the
    * archive may have lost its empty files, and must not pass for whole.
@@ -119,6 +118,7 @@ public final class Archive {
     return roster;
   }
 
+  /** That of all the places which were given. It names the jurisdictions whose places were not. */
   Roster roster() throws BackupException, IOException {
     Roster all = Roster.in(storage);
     for (String jurisdiction : List.copyOf(all.elsewhere())) {
