@@ -35,4 +35,29 @@ Rows alone would have made the replay trivial, but a feed could not tell a write
 
 ## Yjs rooms
 
-A room could not be restored at all, because its editors upload what it lacks. Renumbering the authors would have broken relative positions that applications store. Comparing clocks misses an editor whose copy differs only by deletions. So the restored document gains one empty struct by a new author, and a copy without it is refused.
+A room could not be restored at all, because its editors upload what it lacks. Renumbering the authors would have broken relative positions that applications store. Comparing clocks misses an editor whose copy differs only by deletions. So the restored document gains one empty struct by a new author, and a copy without it is refused. At first that struct was never stored. Editors count it as deleted and send that deletion, which then had no struct after a second restore, and the room refused every edit. It is now stored once an update rests on it.
+
+## The feed
+
+A cursor for each shard would let one shard go on while another's bucket hangs, but an object that moves would then come out of order, and the cursor would grow with the cluster. One time is enough because logical time follows moves. The price is that the feed is as late as the latest shard.
+
+It is served from the archive and not from the leaders, so a reader that is a week behind costs no store anything.
+
+## Imports
+
+A restore takes three commits and leaves a record in the object. An import of a small object takes one and leaves none: the host refuses it if the object has state, and says whether that is the same. So a repeat needs no idempotency key, and a resumed import needs no file of its own.
+
+## Figures
+
+All are from single runs on six cores of a machine that was overloaded by other work, with three nodes and a folder as the archive.
+
+| | |
+|---|---|
+| `peak --scale 0.1` | The archive's own threads took 3.7 of 189 µs a request. Runs with and without it differed by less than their noise |
+| Import of counters | 1.33 million in 150 s |
+| One object of those, with the command's start | 2.3 to 3.7 s to a new name, and 3.9 to 4.9 s in place, where it waits for the moment that undoes it |
+| A list of 2,000 | 8.4 s |
+| The feed, from the start | 1.49 million lines within 15 s |
+| Export | It had written 312,000 objects when it was stopped after 70 s |
+
+Full `peak`, 4 million objects and an import on 32 cores have not been measured.
