@@ -53,5 +53,7 @@ Each of the three failures came over 130 s after its node's start. The rehearsal
 
 ## What is left
 
+The crossed command [still breaks promises 8 and 31](outside-runs.md#the-crossed-command-at-fff64627), with three writes of up to 10.6 s and four alarms of up to 12.1 s.
+After a failover, a slow standby's claims of new names took 5 to 9.5 s in three runs. We did not trace why.
 A node that starts on full cores spends about a quarter of its CPU on the rehearsal, even while its neighbour's calls wait, and a tenth on collecting a heap that is still growing.
 Each deploy costs a host three to five Node processes, at 170 ms of CPU each before their first turn.

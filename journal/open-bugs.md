@@ -42,7 +42,7 @@ None of these loses a write or gives a wrong answer.
 | A region is lost at peak. Its last objects are back after 7 to 8 s, and [after more than 10 s](../BENCHMARKS.md#this-release) if the survivors' machine also loses a tenth of its cores | Leave [room](../docs/sizing.md) | None. `./tenure bench peak-region-loss` shows it |
 | Sites restart together on a machine that is short of cores. Calls through them [waited 10 to 12 s](gateways.md#a-testers-runs), probably since their code is still cold | Restart sites a few at a time | The check from outside, with `--layout gateways` |
 | A [leading store](slow-leaders.md) that is only somewhat slower than its peers keeps its work. So does such a [host](slow-hosts.md) if it is its region's only one, or only its costly methods are behind | Drain it | None |
-| A host has just started or joined, and its cores are full. On two cores with TypeScript, writes to its objects [waited up to 19 s](outside-runs.md#the-other-three-commands-at-69e3a705), Java objects' too | Leave [room](../docs/sizing.md), and retry under the same key | The crossed run of the check from outside |
+| A host has just started or joined, and its cores are full. On two cores with TypeScript, writes to its objects [waited up to 10.6 s, and alarms up to 12.1 s](outside-runs.md#the-crossed-command-at-fff64627). On a busier machine writes waited up to 24 s | Leave [room](../docs/sizing.md), and retry under the same key | The crossed run of the check from outside |
 | A host is a little overloaded, as after the loss of a region, and keeps its objects. Its busiest sockets' calls [are refused until they time out](bugs/one-full-host-fails-its-busiest-callers.md) | Leave [room](../docs/sizing.md) on the slowest host | None. It was seen on many machines |
 | Stores are added while the hosts' machines are two thirds busy. Some objects [took no write for over 15 s](many-machines-0.3.0.md#300-and-420-cores) in 0.3.0, and that has not been run again | Leave [room](../docs/sizing.md), and retry under the same key | None. It was seen on 105 machines |
 | A host or a region is lost while a cluster at peak is already over 10 s behind. Some objects [do not come back under that load](bugs/region-lost-at-peak-comes-back-late.md#the-full-runs), and survivors can lose their tenancies | Leave [room](../docs/sizing.md) | None. `./tenure bench peak-region-loss` shows it |

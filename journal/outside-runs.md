@@ -607,3 +607,13 @@ In the last `last-copy`, the busiest node got only half of its cores for several
 | `empty-disk:212`, `no-coordinators:213`, `oldest-disk:217`, `move-from-cut:218`, `slow-flood:221`, `hot-flood:224`, `let-in-then-kill:228` | 3.1; 3.7; 6.2; 4.0; just under 10; 1.3; 7.1 | at most 1.3 |
 
 Five JVMs on two cores took 78 s to be ready, and the recorder lacked cores for its handshakes, so the long waits say little. In `restart-then-kill` the hosts counted as ready without any of their objects, probably because their links had been down when they asked the standbys. A silent standby's word now lasts for 10 s.
+
+### The crossed command at fff64627
+
+The whole command ran once, unchanged and with no patch, on eight cores that nothing else used. Of 427,782 requests none was lost, doubled or answered wrongly. **Promises 8, 31 and 100 broke.**
+
+| Promise | What broke it |
+|---|---|
+| 8 | 3 of 76,817 owed waits, of 10.3 to 10.6 s, after the heal of `last-copy:310`. The longest was 8.0 s in `grow:303`, 8.9 s in `rolling:309` and 9.5 s in `follow:300` |
+| 31 | 4 of 3,197 alarms, all of `till` objects. Two were 10.8 and 12.1 s overdue in `follow:300`, from before its kill. Two were 10.2 and 11.8 s overdue from the kill in `grow:303`. Their causes were not traced |
+| 100 | After 1 of 16 ends of a host, one of its children's ids was alive. The id was probably in use again: it was 2643, and the machine's ids had wrapped, and stood at 1798 six seconds before and at 6642 forty seconds after. The check compares only ids, so this is not proven |
