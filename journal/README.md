@@ -130,6 +130,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [One model of flow](one-model-of-flow.md)
 - [One serving loop, and one rule for company](one-serving-loop.md)
 - [Runs of the check from outside](outside-runs.md)
+- [One window](one-window.md)
 - [Overload](overload.md)
 - [An overwritten log](overwritten-log.md)
 - [Pacing takeovers](pacing-takeovers.md)

@@ -95,3 +95,54 @@ Being back in 5 s allows 28. So even with no compiling it would take 5.7 s, and 
 With `--edges 2 --hosts 5`, the 24 processes take 19 cores before any host is lost. In one undisturbed run its 35,693 objects were back after 4.3 s, and the others' p99 was 0.67 s. We did not trace that run.
 
 The 48,000 objects that were waiting when the heir opened its tenancy were claimed in the log, since it had no shares yet. Their starts are not paced, and probably set the others' p99.
+
+## Where a takeover waits
+
+A temporary patch timed each takeover's stages at full size, in one run of each kind. Times are means over each half second or second of the recovery, in ms.
+
+| | A host, among 35,000 objects | A region, among 167,000 |
+|---|---|---|
+| Its look, which crosses no distance | 100 to 260 | 110 to 320 |
+| Waiting for its start at the host | 70 to 340 | 50 to 380 |
+| A batch of its tenancy, where 35 and 155 are usual | 140 to 290 | 270 to 440 |
+| The heir's mailbox | 20 to 130 | 15 to 470 |
+| Objects that come back in a second | 20,000 to 30,000 | 15,000 to 40,000 |
+
+The host's run had the compiler's bets forbidden. Raft's windows never closed, commits' windows seldom, and the edges' lanes were at most 31 ms late. No lane reached its limit of 4,096 takeovers, so these runs say nothing for or against that limit.
+
+**A region has one shard, so every takeover passes one loop three times,** for its look, its logging and its applying. In a small run that took about 15 µs. All the region's other writes wait in the same queue, which is why a lost host delays objects that it never had.
+The generator's 36,000 connections then set the pace: each carries one write in the 0.7 to 1 s that a takeover lasts.
+
+**A survivor throws away about 260 optimised methods,** and three quarters of them for a branch that had never been taken. Compiling again is two thirds of the optimiser's bytecode in those seconds.
+
+## Three designs, none of which is enough
+
+Each figure is one run. The last column is the share of the cores' time that the hypervisor took, and a run with over 1% says nothing about waits.
+
+| | The last back, s | The others' p99, s | Stolen, % |
+|---|--:|--:|--:|
+| **A host:** 02eea3b8 | 5.5 | 2.8 | 0.2 |
+| &emsp;541883de; the same under `bench/account` | 3.8; over 4.1 | 0.42; 0.50 | 0.3; 0.1 |
+| &emsp;no bets | 3.6 | 0.42 | 0.3 |
+| &emsp;no bets, no window on claims, and 128 starts at a time | 3.2 | 0.39 | 0.5 |
+| &emsp;less work on the shard's loop | 7.2 | 7.1 | 18 |
+| &emsp;that, and claims paced more tightly | 3.8 | 0.35 | 19 |
+| **A region:** 541883de, under `bench/account` | over 6.6 | 0.47 | 0 |
+| &emsp;with the one `Window` | 9.9 | 2.2 | 3.2 |
+| &emsp;no bets | 8.6 | 0.58 | 0.2 |
+| &emsp;no bets, and no window on claims | 7.6 | 0.66 | 0.6 |
+| &emsp;less work on the shard's loop | 9.9 | 3.7 | 1.0 |
+| &emsp;that, and claims paced more tightly | 18.5 | 7.5 | 12 |
+| &emsp;that, and three shards for each store | 13.5 | 7.1 | 18 |
+
+**No bets** is `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:-UseTypeSpeculation`. The first two flags cut the discarded methods from 264 to 26 in a small run. At full size all three cut the optimisers' work in a region's failover from 23 core-seconds to 13.
+But the serving threads seemed to take 5 to 20% more before the fault, by a coarse sampling, and a flood's capacity was 5% lower. The main job would pay that all the time, so the flags are not set.
+
+**Less work on the shard's loop** is kept. A look's grants are made on a reader's thread, and a claim changes its lease in place instead of decoding and encoding it three times. **Its gain is not shown.** In its one fairly quiet run the loop was still busy for 60 to 85% of the time, including its waits for a core, and the heir's mailbox was 200 ms late.
+
+**Tighter pacing** began with 1,024 claims for each tenancy, and aimed at three times the quickest commit plus 100 ms. It kept the batches of a lost host's heirs under 200 ms, even on a disturbed machine, and is the likeliest way to the others' 250 ms. In a region's loss its window stayed near its floor, so it is not adopted.
+
+So `ClaimQueue`'s window and `Takeovers` both stay. The two runs without them were quicker by 0.4 and 1 s, which is within the scatter, and the window is what protects renewals on a slow link.
+
+**What stands in the way** is that three things are nearly full at once: the shard's loop, the heir's loops while they are compiled, and the machine. A region is back in 5 s only at 60,000 takeovers a second, and we saw at most 41,000.
+One cheap thing is untried. In the third second about 200 shares were contested, and their heir then left them alone for four to eight seconds. So a fifth of the later takeovers went through the log, and took a second commit. We did not find who had contested them.

@@ -124,9 +124,42 @@ This is `flood` at five times its capacity for 25 s, with three nodes on three c
 | Bystanders' writes that succeeded, % | 98 | 98 | 94 |
 | Normal again after, s | 5 | 4 | 3 |
 
-**The target of 85% is missed, because refusals take about a third of the cores.** By the missing goodput, each costs about 4.5 µs. Another tenth of the capacity goes to retries whose clients have given up, which an edge cannot know, since each has a new key.
+**That missed the target of 85%, because refusals took about a third of the cores.** By the missing goodput, each costs about 4.5 µs. Another tenth of the capacity goes to retries whose clients have given up, which an edge cannot know, since each has a new key.
 
-A smaller ration buys goodput with slow refusals and worse luck for bystanders, and is 64 to 73% of the other runs' capacities. We did not adopt it. The better way is probably to refuse a socket's waiting calls in one write, and to read them past the pipeline. Twice the capacity was not run.
+A smaller ration buys goodput with slow refusals and worse luck for bystanders, and is 64 to 73% of the other runs' capacities. Twice the capacity was not run.
+
+## No overdue call runs
+
+In a profile of that flood, refusals and the reads of their retries took about half of the serving threads. A refused HTTP call cost 25 to 40 µs, mostly in the kernel, and a socket's call about 3. So even free frames would leave a crowd of 15,000 connections half a core, if each heard once a second. Cheaper refusals alone cannot meet the target.
+
+| Change | Why |
+|---|---|
+| An overdue call never runs | Its answer mostly came too late. And after the flood, serving 200,000 stale calls takes seconds, where refusing them does not |
+| A tick that finds free places, and only overdue calls, refuses that many | So a tight ration does not prolong the backlog |
+| A waiting socket is read every 250 ms | Frames that had lain in the kernel passed for new, and so went first |
+| Waiting frames skip the pipeline, and their refusals share a write | Their ids are also read without making strings. These two were not timed by themselves |
+| A tight ration while a lane or a host is full | One full object keeps the old ration, since the lane has time then |
+
+This is `flood` at five times its capacity for 25 s, on a machine of 32 cores that ran four clusters side by side. Each had three cores for its nodes and five for its generator. Each figure is one run.
+**The ramps' capacities scatter by half for the same code, so compare the writes a second.** A star marks a run in which other tenants took about 5% of the machine.
+
+| | A refused connection; call counts as, µs | Goodput, thousands of writes/s | Of the run's capacity, % | Late, % | A refusal's p50, s | Normal again after, s |
+|---|---|---|---|---|---|---|
+| 02eea3b8 | 150; 5 | 30\* | 66\* | 16 | 1.8 | 3 |
+| 541883de | 150; 5 | 53 | 52 | 8 | 0.7 | 4 |
+| Free places refuse in every pass | 200; 15 | 70; 73 | 75; 66 | 13; 12 | 1.1 | over 8, twice |
+| | 300; 25 | 71 | 91 | 16 | 1.2 | 3 |
+| | 450; 30 | 85 | 80 | 10 | 1.2 | over 8 |
+| Free places refuse at a tick | 200; 15 | 50\*; 61 | 53\*; 73 | 12; 16 | 1.3 | 5; over 8 |
+| | 300; 25 | 61\*; 79 | 74\*; 73 | 6; 10 | 2.0; 1.8 | 4; over 8 |
+| | **450; 30** | **78; 78** | **97; 62** | 9; 7 | 2.0; 1.8 | **3; 3** |
+| &emsp;and a lane's target of 200 ms | 450; 30 | 78 | 83 | 12 | 1.6 | 4 |
+| &emsp;and one of 40 ms | 200; 15 | 44\* | 54\* | 12 | 1.7 | 4 |
+
+We chose the row in bold. Its capacities were 81,000 and 126,000, so **the 85% were met in one run and missed in the other.** The price is that the crowd's refusals take about 2 s, and up to 4.1. Bystanders' writes succeeded as often as before, at 97 to 98%.
+The runs of "over 8" refused nothing after the third or the fifth second. Their p99 stayed between 80 and 330 ms, which is over twice what it had been.
+
+**What limits it.** The servers' three cores are full throughout. About 85,000 refusals a second remain, and an admitted call takes half a second, so a retry that was sent after 1.5 s comes too late. `hot-flood` was not run again.
 
 ## Wrong guesses
 

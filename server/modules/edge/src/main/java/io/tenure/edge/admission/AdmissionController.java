@@ -98,8 +98,8 @@ public final class AdmissionController {
     this.refusals = context.meters().counter(Lane.SHED_METER);
     this.nextTickNanos = context.nanoTime();
     this.backlogEndsNanos = nextTickNanos;
-    this.objectRefusals = new RefusalPacer(context.loop(), this::refuse);
-    this.sharedRefusals = new RefusalPacer(context.loop(), this::refuse);
+    this.objectRefusals = new RefusalPacer(context.loop(), RefusalPacer.Ration.AMPLE, this::refuse);
+    this.sharedRefusals = new RefusalPacer(context.loop(), RefusalPacer.Ration.TIGHT, this::refuse);
     this.lag = new Lag(context);
     this.lane = new OverloadDetector(LANE_TARGET, 0, context.nanoTime());
   }

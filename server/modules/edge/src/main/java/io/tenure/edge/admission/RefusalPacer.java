@@ -15,9 +15,25 @@ import java.util.function.Consumer;
  * longer each of its members waits, up to a limit.
  */
 final class RefusalPacer {
-  // About ten times what each costs, so that refusals get a tenth of the lane.
-  private static final long NANOS_PER_CLIENT = 200_000;
-  private static final long NANOS_PER_CALL = 15_000;
+  /** What a refusal counts as, which is many times what it costs. See journal/overload.md. */
+  enum Ration {
+    /** One object is full, and the lane may well have time to spare. */
+    AMPLE(150_000, 5_000),
+    /** The lane or a host is full, so refusals take their time from calls. */
+    TIGHT(450_000, 30_000);
+
+    private final long nanosPerClient;
+    private final long nanosPerCall;
+
+    Ration(long nanosPerClient, long nanosPerCall) {
+      this.nanosPerClient = nanosPerClient;
+      this.nanosPerCall = nanosPerCall;
+    }
+
+    private long nanosFor(WaitingClient client) {
+      return nanosPerClient + nanosPerCall * client.calls.size();
+    }
+  }
 
   private static final long INTERVAL_NANOS = Duration.ofMillis(4).toNanos();
 
@@ -28,6 +44,7 @@ final class RefusalPacer {
   private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Loop loop;
+  private final Ration ration;
   private final Consumer<WaitingClient> refuse;
 
   /** Oldest first. Those that have been admitted are left here until they reach the front. */
@@ -36,8 +53,9 @@ final class RefusalPacer {
   private long paidUntilNanos;
   private boolean isScheduled;
 
-  RefusalPacer(Loop loop, Consumer<WaitingClient> refuse) {
+  RefusalPacer(Loop loop, Ration ration, Consumer<WaitingClient> refuse) {
     this.loop = loop;
+    this.ration = ration;
     this.refuse = refuse;
     this.paidUntilNanos = loop.nanoTime();
   }
@@ -61,7 +79,7 @@ final class RefusalPacer {
     while ((oldest = oldestOverdue(nowNanos)) != null
         && (nowNanos - paidUntilNanos > 0 || nowNanos - oldest.sinceNanos > LONGEST_WAIT_NANOS)) {
       boolean isRationed = nowNanos - paidUntilNanos > 0;
-      paidUntilNanos += isRationed ? NANOS_PER_CLIENT + NANOS_PER_CALL * oldest.calls.size() : 0;
+      paidUntilNanos += isRationed ? ration.nanosFor(oldest) : 0;
       refuse.accept(oldest);
     }
     if (oldest == null) {

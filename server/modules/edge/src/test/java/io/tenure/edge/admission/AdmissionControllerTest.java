@@ -263,6 +263,22 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void aCrowdWaitsForOneObjectOnly_itIsRefusedSoonerThanOneThatFillsTheLane() {
+    overloadTheLane();
+    admission.answered(
+        callTo(WITHOUT_OWNER), 0, "host", Reply.newBuilder().setObjectPressure(900).build());
+    for (int i = 0; i < 3000; i++) {
+      call("object", new Client(), WITHOUT_OWNER);
+      call("lane", new Client(), OBJECT);
+    }
+
+    loop.runFor(1000);
+
+    assertThat(refused).filteredOn("object"::equals).hasSize(3000 - admitted.size());
+    assertThat(refused).filteredOn("lane"::equals).hasSizeBetween(1000, 1500);
+  }
+
+  @Test
   void thereIsNoMemoryForACallToWait_itIsRefusedAtOnce() {
     overloadTheLane();
     waitingCalls.addBytes(65 << 20);
