@@ -21,6 +21,7 @@ import io.tenure.wire.Reply;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -274,7 +275,9 @@ class AdmissionControllerTest {
 
     loop.runFor(1000);
 
-    assertThat(refused).filteredOn("object"::equals).hasSize(3000 - admitted.size());
+    assertThat(refused)
+        .filteredOn("object"::equals)
+        .hasSize(3000 - Collections.frequency(admitted, "object"));
     assertThat(refused).filteredOn("lane"::equals).hasSizeBetween(1000, 1500);
   }
 
