@@ -159,7 +159,10 @@ This is `flood` at five times its capacity for 25 s, on a machine of 32 cores th
 We chose the row in bold. Its capacities were 81,000 and 126,000, so **the 85% were met in one run and missed in the other.** The price is that the crowd's refusals take about 2 s, and up to 4.1. Bystanders' writes succeeded as often as before, at 97 to 98%.
 The runs of "over 8" refused nothing after the third or the fifth second. Their p99 stayed between 80 and 330 ms, which is over twice what it had been.
 
-**What limits it.** The servers' three cores are full throughout. About 85,000 refusals a second remain, and an admitted call takes half a second, so a retry that was sent after 1.5 s comes too late. `hot-flood` was not run again.
+**What limits it.** The servers' three cores are full throughout. About 85,000 refusals a second remain, and an admitted call takes half a second, so a retry that was sent after 1.5 s comes too late.
+
+`hot-flood` ran only on a busy machine. On four cores its goodput was 106% of a capacity of 503, and refusals took 0.4 s. But only 30% of the light clients' writes succeeded, where [earlier runs](waiting-for-admission.md#wrong-guesses) had 96%. At so low a rate the hogs' connections probably pass for light, but 541883de did not run beside it.
+Two pairs of runs without a warm-up, on three crowded cores, settled nothing: goodput was 0.2 and 39% against 13 and 20%, and the light clients got 1 and 54% against 68 and 27%.
 
 ## Wrong guesses
 
