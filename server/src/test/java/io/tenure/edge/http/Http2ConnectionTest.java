@@ -7,6 +7,7 @@ import static io.tenure.edge.http.Http2Frames.END_HEADERS;
 import static io.tenure.edge.http.Http2Frames.END_STREAM;
 import static io.tenure.edge.http.Http2Frames.GOAWAY;
 import static io.tenure.edge.http.Http2Frames.HEADERS;
+import static io.tenure.edge.http.Http2Frames.INTERNAL_ERROR;
 import static io.tenure.edge.http.Http2Frames.NO_WINDOW;
 import static io.tenure.edge.http.Http2Frames.PING;
 import static io.tenure.edge.http.Http2Frames.PREFACE;
@@ -280,7 +281,7 @@ class Http2ConnectionTest {
     String head = bytes(0x82, 0x86, 1, 1, 'x', 4, 127, rest | 0x80, rest >> 7) + path;
     client.send(frame(HEADERS, END_HEADERS | END_STREAM, 1, head));
 
-    assertThat(heard(RESET)).containsExactly(new Frame(RESET, 1, CANCEL));
+    assertThat(heard(RESET)).containsExactly(new Frame(RESET, 1, INTERNAL_ERROR));
   }
 
   @Test

@@ -19,6 +19,7 @@ final class Http2Frames {
   static final int END_STREAM = 1;
   static final int END_HEADERS = 4;
   static final String PREFACE = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+  static final String INTERNAL_ERROR = bytes(0, 0, 0, 2);
   static final String REFUSED = bytes(0, 0, 0, 7);
   static final String CANCEL = bytes(0, 0, 0, 8);
   static final String NO_WINDOW = bytes(0, 4, 0, 0, 0, 0);

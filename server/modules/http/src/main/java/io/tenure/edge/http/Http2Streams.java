@@ -2,10 +2,11 @@ package io.tenure.edge.http;
 
 import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_WINDOW_SIZE;
 import static io.netty.handler.codec.http2.Http2Error.FLOW_CONTROL_ERROR;
+import static io.netty.handler.codec.http2.Http2Error.INTERNAL_ERROR;
+import static io.netty.handler.codec.http2.Http2Error.NO_ERROR;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.Channel;
-import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.tenure.edge.Client;
@@ -200,7 +201,8 @@ final class Http2Streams {
       return;
     }
     if (forget(stream) && !stream.isDone()) {
-      output.reset(stream.id, stream.hasOutputEnded() ? Http2Error.NO_ERROR : Http2Error.CANCEL);
+      // Node's client would take CANCEL for the end of the body, and report no error.
+      output.reset(stream.id, stream.hasOutputEnded() ? NO_ERROR : INTERNAL_ERROR);
     }
     if (channel.requests.abandonCall(() -> abandonedCalls--)) {
       abandonedCalls++;
