@@ -1,5 +1,5 @@
 // Happens: nothing so far. Sockets and HTTP/2 send bursts of calls to objects in Java and TypeScript, through an overload, a transfer, moves, a freeze, a long outage and a restart. This needs the package registry.
-// Should: each object's answers form one chain, a socket's calls apply in order, "applied: no" is true, and every socket is served again within 10 s of a fault's end.
+// Should: each object's answers form one chain, a socket's calls apply in order, "applied: no" is true, and every socket is served again within 10 s of a fault's end. With --site the callers are at a site, whose gateways fail too.
 const path = require('path');
 const { check, defect, say, sleep, together, until, Cluster, THREE_NODES, jar, connect, connectHttp2, request, write, must, newKey, show } = require('./lib');
 const { build, run } = require('../typescript/lib');
@@ -7,6 +7,7 @@ const { build, run } = require('../typescript/lib');
 const types = name => path.resolve(__dirname, 'types', name);
 const OBJECTS = ['chain', 'braid'].flatMap(type => Array.from({ length: 6 }, (_, i) => `${type}/${type}${i}`));
 const calls = new Map();
+const atSite = process.argv.includes('--site'), RTT = 'a-b=30,a-c=30,b-c=30,a-s=5,b-s=35,c-s=35';
 let millis = 0;
 
 function newCall(object, socket) {
@@ -84,12 +85,14 @@ function checkChains(sockets) {
 
 check(async () => {
   const apps = await Promise.all([jar(types('Chain.java')), build(types('braid.ts'))]);
-  const cluster = await Cluster.start(THREE_NODES, { apps, flags: ['--warm-up=false', '--partitions', '1'], heap: '512m' }), { a, b, c } = cluster;
+  const cluster = await Cluster.start(THREE_NODES, { apps, flags: ['--warm-up=false', '--partitions', '1', ...atSite ? ['--rtt', RTT] : []], heap: '512m' }), { a, b, c } = cluster;
+  const [front, gateway] = atSite ? [cluster.add('s', 'edge'), cluster.add('a3', 'edge')] : [a];
+  if (atSite) await Promise.all([front, gateway].map(node => node.start().ready()));
   for (const object of OBJECTS) {
     const call = newCall(object);
     call.link = await must(write(a, `${object}/link`, { id: call.id, millis: 0 }));
   }
-  const sockets = await together(2 * OBJECTS.length, i => openSocket(a, OBJECTS[i % OBJECTS.length])), connection = await connectHttp2(a);
+  const sockets = await together(2 * OBJECTS.length, i => openSocket(front, OBJECTS[i % OBJECTS.length])), connection = await connectHttp2(front);
   const load = setInterval(() => {
     for (const socket of sockets) for (let burst = Math.floor(Math.random() * 4); burst > 0; burst--) socket.call();
     OBJECTS.forEach(object => overHttp2(connection, object));
@@ -108,6 +111,7 @@ check(async () => {
     },
     moves: () => together(OBJECTS.length, i => request(a, 'POST', `/v1/admin/objects/${OBJECTS[i]}/move`, { body: JSON.stringify({ home: 'bc'[i % 2] }), timeout: 30000 })),
     freeze: () => pause([b], 6000),
+    ...atSite && { 'one gateway': () => pause([gateway], 4000), 'the other': () => pause([a], 4000), 'a dead gateway': () => gateway.kill() },
     outage: () => pause([b, c], 12000),
     restart: async () => { await c.kill(); await sleep(4000); await c.start().ready(); },
   };
@@ -125,6 +129,7 @@ check(async () => {
   const errors = {};
   for (const { error } of calls.values()) if (error) errors[`${error.code}/${error.applied}`] = (errors[`${error.code}/${error.applied}`] ?? 0) + 1;
   say(JSON.stringify(errors));
+  if (atSite) say((await request(front, 'GET', '/metrics')).text.match(/^\S*edge_gateways_.*/gm).join(', '));
   await settle(a);
   checkChains(sockets);
   if (slow.length) defect(`sockets waited for over 10 s after: ${slow}`);
