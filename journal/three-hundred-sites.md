@@ -11,6 +11,16 @@ Sites and gateways have run as some dozens of processes on one machine, where pa
 
 The smallest cluster for that has six sites and their clients on each of 50 machines, 30 gateways, and 40 stores. [Twenty-five stores](where-the-time-goes.md) had no room for a slow machine, let alone a lost region.
 
+## The questions for a second run
+
+The first run left the Musts for waits and for a frozen region missed. Its tail came from two gateways and one store that were short of cores, from moving shares, and from tunnels that cost each machine over a core, whatever its size. One machine shows none of that.
+
+1. Do level gateways, resting shares and fewer, larger stores bring the p99 under 60 ms, also beside the room?
+2. Does a frozen region still fail calls?
+3. Do 30 edges and 224 cores in all carry the peak without sites?
+
+One cluster answers all three: 30 edges of four cores, 15 stores with 104 cores, and the 50 machines of the sites and clients. If the stores lack room for a lost region, ten hosts are added.
+
 ## The method
 
 The servers are those of `7c6e2ffa`, with TLS and tokens, on virtual machines in five regions that are 30 to 150 ms apart. The sites were 2, 8, 16, 28 or 40 ms from their nearest region, 60 at each distance.
