@@ -1,6 +1,7 @@
 package io.tenure.net;
 
 import io.tenure.loop.Beat;
+import io.tenure.loop.Cadence;
 import io.tenure.wire.Carried;
 
 /**
@@ -15,10 +16,18 @@ final class CarriedBeats {
   /** About 2 ms. Here the calls of many sites have met. */
   private static final Beat WITH_HOSTS = Beat.atMost(1 << 21);
 
+  /**
+   * Busy loops read their sockets on a quicker beat of the same clock. A write at that very moment
+   * would just miss all that they pass on, so it comes when they have mostly ended their passes.
+   */
+  private static final long LATE_NANOS = Cadence.SHORT_PERIOD_NANOS / 2;
+
   private CarriedBeats() {}
 
-  static Beat of(Carried carried) {
+  /** When a link may send this, if it last sent its like at {@code lastNanos}. */
+  static long firstAfter(long lastNanos, Carried carried) {
     Carried.Leg leg = carried.getLeg();
-    return leg == Carried.Leg.FROM_SITE || leg == Carried.Leg.TO_SITE ? WITH_SITES : WITH_HOSTS;
+    boolean isWithSite = leg == Carried.Leg.FROM_SITE || leg == Carried.Leg.TO_SITE;
+    return (isWithSite ? WITH_SITES : WITH_HOSTS).firstAfter(lastNanos - LATE_NANOS) + LATE_NANOS;
   }
 }

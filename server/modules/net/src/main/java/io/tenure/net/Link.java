@@ -193,8 +193,8 @@ final class Link {
     if (first == null) {
       return Long.MAX_VALUE;
     }
-    Beat beat = CarriedBeats.of((Carried) first.frame().message());
-    return Math.max(first.sentNanos() - dueNanos, beat.firstAfter(carriedNanos) - nowNanos);
+    long beatNanos = CarriedBeats.firstAfter(carriedNanos, (Carried) first.frame().message());
+    return Math.max(first.sentNanos() - dueNanos, beatNanos - nowNanos);
   }
 
   /**
