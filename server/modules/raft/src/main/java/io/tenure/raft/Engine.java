@@ -129,6 +129,7 @@ public final class Engine implements AutoCloseable {
     context.shared().writeCheck().tick(nowNanos, context.shared().background());
     context.shared().rocks().noteProgressOfReads();
     checkpointer.retention.observe(newlySaved(), lastApplied(), nowNanos);
+    checkpointer.retention.notePeers(savedByPeers.values());
     spareSpace.tick(applier.table());
     checkpointer.beginIfDue();
     context.shared().probation().tick(errands::worstNanos, nowNanos);

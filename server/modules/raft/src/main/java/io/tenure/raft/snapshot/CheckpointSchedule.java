@@ -4,8 +4,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Says when a checkpoint is due: after so many bytes or entries of log, or early to free space,
- * unless {@link LogRetention} holds it back for a follower that is catching up. Any thread may use
- * it.
+ * unless {@link LogRetention} holds it back for a follower. Any thread may use it.
  */
 public final class CheckpointSchedule {
   /** What an entry costs in the log beyond its data, roughly. */
@@ -54,9 +53,10 @@ public final class CheckpointSchedule {
 
   /** Whether to ask for a checkpoint now. If so, {@link #ended} must follow. */
   public synchronized boolean begin(long nowNanos) {
+    boolean isLong = appliedBytes >= everyBytes && !retention.isWorthKeeping(appliedBytes);
     boolean due =
         !underWay
-            && (isWantedEarly || appliedBytes >= everyBytes || appliedEntries >= MOST_ENTRIES)
+            && (isWantedEarly || isLong || appliedEntries >= MOST_ENTRIES)
             && !retention.holdsBack(appliedBytes, nowNanos);
     underWay |= due;
     isWantedEarly &= !due;

@@ -1,11 +1,12 @@
 package io.tenure.raft.snapshot;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Says how much log a leader keeps for followers that are catching up.
+ * Says how much log a leader keeps for followers that are catching up, or silent.
  *
  * <p>Making a checkpoint deletes the log up to the checkpoint before it. So the next one is put off
  * while a follower that makes progress has not yet got past the last one. That also keeps the last
@@ -58,6 +59,7 @@ public final class LogRetention {
   private long checkpointIndex;
   private long checkpointBytes;
   private long earlierAppliedIndex;
+  private long leastSavedIndex = Long.MAX_VALUE;
 
   /**
    * @param intervalBytes how much log usually lies between two checkpoints
@@ -98,6 +100,20 @@ public final class LogRetention {
           }
         });
     earlierAppliedIndex = appliedIndex;
+  }
+
+  /** Takes the last entry that each peer is known to have. There are none unless this leads. */
+  public synchronized void notePeers(Collection<Long> savedIndexes) {
+    leastSavedIndex = savedIndexes.stream().reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  /**
+   * Whether the next checkpoint would cost a silent peer a copy of the table, where the log is far
+   * less to send. Its group survives no further loss until it has caught up. See
+   * journal/bugs/short-pause-costs-a-whole-table.md.
+   */
+  synchronized boolean isWorthKeeping(long logBytes) {
+    return leastSavedIndex < checkpointIndex && logBytes < checkpointBytes / 2;
   }
 
   /** Whether the next checkpoint must wait, given how much log follows the last one. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CheckpointScheduleTest {
   @Test
@@ -16,6 +18,38 @@ class CheckpointScheduleTest {
     }
 
     assertThat(entries).isEqualTo(50_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // The table in MB, what the slower peer has saved, and the MB of log at the next checkpoint.
+    "2000, 99, 1000",
+    "2000, 100, 128",
+    "200, 99, 128"
+  })
+  void aPeerIsSilent_theLogIsKeptForIt_untilItHasHalfTheTablesSize(
+      long tableMb, long savedIndex, int logMb) {
+    var retention = new LogRetention(128 << 20);
+    var schedule = new CheckpointSchedule(128 << 20, retention);
+    retention.checkpointed(100, tableMb << 20);
+    retention.notePeers(List.of(500L, savedIndex));
+    int entries = 0;
+    for (; !schedule.begin(0); entries++) {
+      schedule.applied(1 << 20);
+    }
+
+    assertThat(entries).isEqualTo(logMb);
+  }
+
+  @Test
+  void aPeerIsSilent_aCheckpointThatIsWantedEarlyDoesNotWaitForIt() {
+    var retention = new LogRetention(128 << 20);
+    var schedule = new CheckpointSchedule(128 << 20, retention);
+    retention.checkpointed(100, 2000L << 20);
+    retention.notePeers(List.of(0L));
+
+    assertThat(schedule.tryToBringForward(() -> true)).isTrue();
+    assertThat(schedule.begin(0)).isTrue();
   }
 
   @Test
