@@ -3,6 +3,7 @@ package io.tenure.node;
 import io.tenure.admin.ClusterIdCommand;
 import io.tenure.admin.DeadLettersCommand;
 import io.tenure.admin.DrainCommand;
+import io.tenure.admin.EraseCommand;
 import io.tenure.admin.InitCommand;
 import io.tenure.admin.JurisdictionCommand;
 import io.tenure.admin.LogsCommand;
@@ -40,6 +41,7 @@ public final class Main {
           RemoveCommand.class,
           MoveSharesCommand.class,
           JurisdictionCommand.class,
+          EraseCommand.class,
           VouchCommand.class,
           DeadLettersCommand.class,
           SqlCommand.class,

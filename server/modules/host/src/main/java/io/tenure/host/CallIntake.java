@@ -128,6 +128,7 @@ final class CallIntake {
     Reply.Builder mistake = CallCheck.mistakeIn(call, type, method);
     Work work;
     if (call.hasOrigin()) {
+      shared.messaging().time.hear(call.getOrigin().getTime());
       work = workOfObject(call);
     } else {
       work = method != null && !method.looksBuiltIn ? Work.Invoke.METHOD : workOfEdge(call);
@@ -190,6 +191,7 @@ final class CallIntake {
     return switch (call.getMethod()) {
       case "" -> new Work.Join();
       case Methods.DELETE -> new Work.Delete();
+      case Methods.ERASE -> new Work.Erase();
       case Methods.END_QUARANTINE -> new Work.EndQuarantine();
       case Methods.DEAD_LETTERS -> new Work.DeadLetters();
       case Methods.QUERY_DATABASE -> new Work.QueryDatabase();

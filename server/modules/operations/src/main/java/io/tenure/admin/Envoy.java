@@ -14,6 +14,7 @@ import io.tenure.wire.LogPosition;
 import io.tenure.wire.LogWanted;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Overview;
+import io.tenure.wire.Purge;
 import io.tenure.wire.Question;
 import io.tenure.wire.ReadLag;
 import io.tenure.wire.Receiver;
@@ -33,8 +34,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 
@@ -179,6 +182,21 @@ public final class Envoy implements ClusterControls, Receiver {
   public CompletableFuture<Outcome> declare(String name, String prefix, List<String> regions) {
     Jurisdiction.Builder wished = Jurisdiction.newBuilder().setName(name).setPrefix(prefix);
     return wish(Wish.newBuilder().setJurisdiction(wished.addAllRegions(regions)));
+  }
+
+  @Override
+  public CompletableFuture<OptionalLong> purge(Map<String, Long> erasuresByObject) {
+    Purge.Builder purge = Purge.newBuilder().setId(ThreadLocalRandom.current().nextLong());
+    erasuresByObject.forEach((object, count) -> purge.addObjects(object).addErasures(count));
+    return ask(Question.newBuilder().setWish(Wish.newBuilder().setPurge(purge)))
+        .thenApply(
+            answer -> answer.stream().mapToLong(it -> it.getWish().getPurgeRound()).findFirst());
+  }
+
+  @Override
+  public CompletableFuture<Optional<ErasureStatus>> erasure(long round) {
+    return ask(Question.newBuilder().setOverview(Question.Plain.getDefaultInstance()))
+        .thenApply(answer -> answer.map(it -> new PurgeProgress(it.getOverview()).statusOf(round)));
   }
 
   private CompletableFuture<Outcome> wish(Wish.Builder wish) {

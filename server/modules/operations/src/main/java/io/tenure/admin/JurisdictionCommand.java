@@ -43,7 +43,11 @@ public final class JurisdictionCommand {
       String path =
           "jurisdictions/%s%s?regions=%s%s"
               .formatted(Contact.escaped(name), suffix, Contact.escaped(regions), moreQuery);
-      contact.sendUntilAnswered(path, new byte[0]);
+      if (contact.clusterId().isEmpty()) {
+        throw new Contact.Failure(
+            "that node has joined no cluster yet. A new one needs ./tenure init first, even if it awaits a restore");
+      }
+      contact.sendUntilAnswered("POST", path, new byte[0]);
     }
   }
 
@@ -80,7 +84,9 @@ public final class JurisdictionCommand {
     private void awaitHolding() throws Contact.Failure, InterruptedException {
       for (String said = ""; ; Thread.sleep(POLL)) {
         Optional<JurisdictionStatus> found =
-            wish.contact.status().jurisdictions().stream()
+            Contact.parse(wish.contact.sendUntilAnswered("GET", "status", new byte[0]))
+                .jurisdictions()
+                .stream()
                 .filter(it -> it.name().equals(wish.name))
                 .findFirst();
         if (found.isPresent() && !found.get().sentence().equals(said)) {

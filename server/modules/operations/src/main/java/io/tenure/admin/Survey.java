@@ -88,6 +88,7 @@ final class Survey {
           .map(Survey::describeSecondCopy)
           .forEach(problems::addWarning);
     }
+    ArchiveWarnings.of(map, sightings.values()).forEach(problems::addWarning);
     purges.warnings().forEach(problems::addWarning);
     jurisdictions.stream()
         .filter(it -> !it.holds())

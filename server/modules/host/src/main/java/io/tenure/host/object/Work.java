@@ -5,6 +5,7 @@ import io.tenure.cluster.Context;
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.alarms.StepAlarms;
 import io.tenure.host.idempotency.UsualSpelling;
+import io.tenure.host.outbox.DeadLetterRows;
 import io.tenure.host.outbox.DeadLetterWork;
 import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.host.outbox.OutboxDispatcher;
@@ -23,6 +24,7 @@ import io.tenure.runtime.Outcome;
 import io.tenure.runtime.SqlEngine;
 import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.wire.Call;
+import io.tenure.wire.KeyRange;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Methods;
 import io.tenure.wire.Reply;
@@ -337,6 +339,30 @@ public sealed interface Work {
     }
   }
 
+  /** See {@link Methods#ERASE}. */
+  record Erase() implements Work {
+    @Override
+    public Start prepare(Request request, Activation activation, Turn turn) {
+      KeyRange state = Turn.DELETABLE_KEYS;
+      boolean isEmpty =
+          turn.range(state.getFrom(), state.getTo(), 1, /* downwards= */ false).isEmpty();
+      boolean isFinished = !UnfinishedWork.isIn(turn);
+      var _ = new Delete().prepare(request, activation, turn);
+      new DeadLetterRows(turn).removeAll();
+      ClosedSockets.forgetAll(turn);
+      isFinished &= IncomingMessage.tryToForgetReasonsOfFailures(turn);
+      String result =
+          "{\"erasures\":"
+              + new RestoreRows(turn).noteErasure()
+              + ",\"empty\":"
+              + isEmpty
+              + ",\"unfinished\":"
+              + !isFinished
+              + "}";
+      return new Start.End(new Outcome.Returned(ByteString.copyFromUtf8(result)));
+    }
+  }
+
   /** It is recorded under its key, so that a delayed copy cannot end a later quarantine. */
   record EndQuarantine() implements Work {
     @Override
@@ -358,13 +384,15 @@ public sealed interface Work {
   record Restore() implements Work {
     @Override
     public Start prepare(Request request, Activation activation, Turn turn) {
-      if (request.type().isYjsRoom()) {
-        return Start.answer(Replies.error(Status.BAD_REQUEST, YjsCalls.CANNOT_BE_SET_BACK));
-      }
+
       var rows = new RestoreRows(turn);
       Context context = activation.tenancy.shared.context();
       Reply.Builder reply =
-          rows.serve(request.call.getArguments(), activation.tenancy, context.loop().wallMillis());
+          rows.serve(
+              request.call.getArguments(),
+              activation.tenancy,
+              context.loop().wallMillis(),
+              () -> activation.live().exists(turn));
       activation.live().isBeingRestored = rows.isDecided();
       return Start.answer(reply);
     }

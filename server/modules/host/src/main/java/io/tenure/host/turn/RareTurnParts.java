@@ -40,6 +40,8 @@ final class RareTurnParts {
   boolean isStep;
   boolean deletesObject;
   long skipsEventsThrough;
+  boolean dropsEvents;
+  long erasures;
 
   /** How many of the events are those of earlier calls in the same transaction. */
   int adoptedEvents;
@@ -75,7 +77,7 @@ final class RareTurnParts {
   }
 
   boolean needCommit() {
-    return erases() || strikes != null;
+    return erases() || dropsEvents || strikes != null;
   }
 
   RareParts.Builder addTo(RareParts.Builder parts) {
@@ -83,6 +85,7 @@ final class RareTurnParts {
       parts.setDeletesObject(deletesObject).addAllClears(clears);
       parts.setSkipsEventsThrough(skipsEventsThrough).setEmitsAfterDeletion(emitsAfterDeletion);
     }
+    parts.setDropsEvents(dropsEvents).setErasures(erasures);
     return strikes == null ? parts : parts.setStrikes(strikes);
   }
 }
