@@ -145,8 +145,14 @@ public final class Run implements AutoCloseable {
         "lanes waiting for answers",
         () -> lanes.sum(lane -> lane.isIdle() ? 0 : 1),
         Duration.ofDays(1));
-    lanes.awaitNone("events to arrive", () -> lanes.sum(Run::owedEvents), times.timeout());
+    boolean haveAllCome =
+        lanes.awaitNone("events to arrive", () -> lanes.sum(Run::owedEvents), times.timeout());
     finished("load");
+    if (!haveAllCome) {
+      // Otherwise an event that is owed by now is that of a write which timed out, and applied
+      // late.
+      lanes.tell(Run::reportOwedEvents);
+    }
     Tally total = new Tally();
     lanes.ask(Run::closeBooks).forEach(total::add);
     return total;
@@ -163,7 +169,7 @@ public final class Run implements AutoCloseable {
     return lane.sockets().stream().mapToLong(socket -> socket.subscription.owed()).sum();
   }
 
-  private static Tally closeBooks(Lane lane) {
+  private static void reportOwedEvents(Lane lane) {
     for (Socket socket : lane.sockets()) {
       int lastSeq = socket.subscription.lastSeq();
       int owed = socket.subscription.owed();
@@ -172,6 +178,9 @@ public final class Run implements AutoCloseable {
         lane.recorder().undelivered(socket, lastSeq, lastSeq + owed);
       }
     }
+  }
+
+  private static Tally closeBooks(Lane lane) {
     lane.recorder().tally().add(Count.SOCKETS, lane.sockets().size());
     return lane.recorder().takeTally();
   }
