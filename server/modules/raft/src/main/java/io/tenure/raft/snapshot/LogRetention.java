@@ -26,6 +26,9 @@ public final class LogRetention {
   /** A small shard's transfer is ruled by round trips and retries, and not by its size. */
   private static final long ALWAYS_ALLOWED_BYTES = 64 << 20;
 
+  /** This takes about a second, so no log is kept to spare it. */
+  private static final long QUICKLY_COPIED_BYTES = 64 << 20;
+
   private static final int ALWAYS_ALLOWED_INTERVALS = 8;
   private static final long LEAST_PATIENCE_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -113,7 +116,9 @@ public final class LogRetention {
    * journal/bugs/short-pause-costs-a-whole-table.md.
    */
   synchronized boolean isWorthKeeping(long logBytes) {
-    return leastSavedIndex < checkpointIndex && logBytes < checkpointBytes / 2;
+    return leastSavedIndex < checkpointIndex
+        && checkpointBytes > QUICKLY_COPIED_BYTES
+        && logBytes < checkpointBytes / 2;
   }
 
   /** Whether the next checkpoint must wait, given how much log follows the last one. */
