@@ -1,11 +1,12 @@
 package io.tenure.raft.snapshot;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Says how much log a leader keeps for followers that are catching up.
+ * Says how much log a leader keeps for followers that are catching up, or silent.
  *
  * <p>Making a checkpoint deletes the log up to the checkpoint before it. So the next one is put off
  * while a follower that makes progress has not yet got past the last one. That also keeps the last
@@ -24,6 +25,9 @@ public final class LogRetention {
 
   /** A small shard's transfer is ruled by round trips and retries, and not by its size. */
   private static final long ALWAYS_ALLOWED_BYTES = 64 << 20;
+
+  /** This takes about a second, so no log is kept to spare it. */
+  private static final long QUICKLY_COPIED_BYTES = 64 << 20;
 
   private static final int ALWAYS_ALLOWED_INTERVALS = 8;
   private static final long LEAST_PATIENCE_NANOS = Duration.ofSeconds(5).toNanos();
@@ -58,6 +62,7 @@ public final class LogRetention {
   private long checkpointIndex;
   private long checkpointBytes;
   private long earlierAppliedIndex;
+  private long leastSavedIndex = Long.MAX_VALUE;
 
   /**
    * @param intervalBytes how much log usually lies between two checkpoints
@@ -98,6 +103,22 @@ public final class LogRetention {
           }
         });
     earlierAppliedIndex = appliedIndex;
+  }
+
+  /** Takes the last entry that each peer is known to have. There are none unless this leads. */
+  public synchronized void notePeers(Collection<Long> savedIndexes) {
+    leastSavedIndex = savedIndexes.stream().reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  /**
+   * Whether the next checkpoint would cost a silent peer a copy of the table, where the log is far
+   * less to send. Its group survives no further loss until it has caught up. See
+   * journal/bugs/short-pause-costs-a-whole-table.md.
+   */
+  synchronized boolean isWorthKeeping(long logBytes) {
+    return leastSavedIndex < checkpointIndex
+        && checkpointBytes > QUICKLY_COPIED_BYTES
+        && logBytes < checkpointBytes / 2;
   }
 
   /** Whether the next checkpoint must wait, given how much log follows the last one. */
