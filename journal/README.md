@@ -26,7 +26,9 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Backups](backups.md)
 - [The baseline, as first measured](baseline.md)
 - [When a batch leaves](batching.md)
+- [The benchmarks of 0.3.0](benchmarks-of-0.3.0.md)
 - [The benchmarks until 0.2.0](benchmarks-until-0.2.0.md)
+- [The loads beside `peak`](beside-the-peak.md)
 - [Messages and calls between objects](between-objects.md)
 - [Big rooms](big-rooms.md)
 - [No read may stop a shard](bounded-scans.md)
@@ -117,6 +119,9 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Moving shares between shards](moving-shares.md)
 - [Jurisdictions](jurisdictions.md)
 - [Erasure](erasure.md)
+- [Figures of single features](figures-of-features.md)
+- [One mechanism for restores, the feed and exports](history.md)
+- [HTTP/2 at the price of HTTP/1.1](http2.md)
 - [Named independent calls](named-calls.md)
 - [The new data path: layouts, buffers and threads](new-data-path.md)
 - [The first write to a new name](new-names.md)
@@ -195,6 +200,8 @@ The accounts of single bugs are in [bugs/](bugs).
 - [The tail at `peak`, and the cost of an entry](the-tail-at-peak.md)
 - [The peak through 300 sites](three-hundred-sites.md)
 - [Why shares moved in a level cluster](level-shares.md)
+- [A host's loops take their turns in a row](loops-in-a-row.md)
+- [The open bugs, with their causes and tests](open-bugs.md)
 - [Tokens of identity providers](tokens-of-providers.md)
 - [Two processes with one id](two-processes-one-id.md)
 - [Two voters while a region is away](two-voters.md)
