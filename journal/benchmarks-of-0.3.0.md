@@ -35,7 +35,7 @@ Three nodes on 24 cores take 100,000 requests a second, to 500,000 active counte
 | Warm read, p99 | 487\*; 92; 86 | 113\*; 85; 116\* | 88 | **Missed** in two runs |
 | CPU for a request, µs | 168\*; 182; 169 | 162\*; 161; 153\* | 0.7 of the older | **Missed** |
 
-![Each run's waits at peak, and the time to get over a loss, beside the targets](plots/peak.svg)
+![Each run's waits at peak, and the time to get over a loss, beside the targets](plots/peak-0.3.0.svg)
 
 - **The tail is mostly [a wait for cores](the-tail-at-peak.md).** The servers keep 16 of their 24 busy, and a write passes a dozen threads, so a little stolen time costs much. The generator was 5 to 45 ms late at p99, which is part of every wait.
 - **The undisturbed run had a stall,** in which the generator too was 0.4 s late. That set its p99.9 and its worst ten seconds. The cause is not known.
