@@ -15,9 +15,15 @@ export async function startBucket(servers, name, port) {
     "server",
     `-dir=${servers.newFolder("bucket")}`,
     `-s3.config=${servers.write("s3.json", JSON.stringify({ identities }))}`,
-    ...["-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.peers=none"],
-    ...["-master.volumeSizeLimitMB=1024", "-volume.max=32"],
-    ...["-s3", `-s3.port=${port}`, "-s3.port.iceberg=0"],
+    "-ip=127.0.0.1",
+    "-ip.bind=127.0.0.1",
+    "-master.telemetry=false",
+    "-master.peers=none",
+    "-master.volumeSizeLimitMB=1024",
+    "-volume.max=32",
+    "-s3",
+    `-s3.port=${port}`,
+    "-s3.port.iceberg=0",
   ]);
   const endpoint = `http://127.0.0.1:${port}`;
   await servers.until("the bucket", async () => {

@@ -69,6 +69,7 @@ final class ClassCache {
       case FITS ->
           List.of(
               USE + archive,
+              "-XX:+VerifySharedSpaces",
               "-XX:+UnlockDiagnosticVMOptions",
               "-XX:ArchiveRelocationMode=0",
               "-Xlog:cds*=off,aot*=off");
