@@ -21,6 +21,7 @@ import io.tenure.wire.Reply;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -260,6 +261,24 @@ class AdmissionControllerTest {
 
     loop.runFor(4100);
     assertThat(refused).hasSize(60_000).endsWith("crowd 59");
+  }
+
+  @Test
+  void aCrowdWaitsForOneObjectOnly_itIsRefusedSoonerThanOneThatFillsTheLane() {
+    overloadTheLane();
+    admission.answered(
+        callTo(WITHOUT_OWNER), 0, "host", Reply.newBuilder().setObjectPressure(900).build());
+    for (int i = 0; i < 3000; i++) {
+      call("object", new Client(), WITHOUT_OWNER);
+      call("lane", new Client(), OBJECT);
+    }
+
+    loop.runFor(1000);
+
+    assertThat(refused)
+        .filteredOn("object"::equals)
+        .hasSize(3000 - Collections.frequency(admitted, "object"));
+    assertThat(refused).filteredOn("lane"::equals).hasSizeBetween(1000, 1500);
   }
 
   @Test
