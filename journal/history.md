@@ -60,4 +60,7 @@ All are from single runs on six cores of a machine that was overloaded by other 
 | The feed, from the start | 1.49 million lines within 15 s |
 | Export | It had written 312,000 objects when it was stopped after 70 s |
 
-Full `peak`, 4 million objects and an import on 32 cores have not been measured.
+**At the full rate of `peak` the archive misses its 5%.** On a machine of its own, 3d2bbbae took 89.6 µs a request with a folder as its archive, against 77.5 to 87.4 in four runs without, and its p99 was 14.6 ms against 13.8 to 14.6.
+Another run took 115.8 µs and had a p99 of 72 ms, but its generator was 42 ms late too, for a cause that we do not know. The archive's threads took 4 µs in both. Merges took 3 to 4 more than usual, probably because the waiting changes pass through the tables.
+
+Restores among 4 million objects and an import on 32 cores have not been measured.

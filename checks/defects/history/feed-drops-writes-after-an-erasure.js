@@ -1,7 +1,7 @@
 // Happens: a name is erased, and written again while the command runs. The feed then says that those writes are deleted and purged, although the object has them.
 // Should: the feed, replayed, gives the final state, and has nothing from before the erasure.
 const { check, defect, sleep, THREE_NODES, Cluster, write, must } = require('../lib');
-const { ARCHIVE, FLAGS, mustRun, Copy, exportOf, at } = require('../lib/history');
+const { ARCHIVE, FLAGS, mustRun, exportOf, at } = require('../lib/history');
 
 check(async () => {
   const { a } = await Cluster.start(THREE_NODES, { flags: [...FLAGS, `--archive=${ARCHIVE}`], heap: '512m' });

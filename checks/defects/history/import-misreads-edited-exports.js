@@ -2,7 +2,7 @@
 // Should: each object is then as its line says, or that line is refused by its number. Nothing is dropped or changed without a word.
 const { execFileSync } = require('child_process'), fs = require('fs');
 const { check, defect, tmp, sleep, until, THREE_NODES, Cluster, jar, write, read, must, show } = require('../lib');
-const { ARCHIVE, FLAGS, tenure, mustRun, moment, exportOf, at } = require('../lib/history');
+const { ARCHIVE, FLAGS, tenure, moment, exportOf, at } = require('../lib/history');
 
 check(async () => {
   const { a } = await Cluster.start(THREE_NODES, { flags: [...FLAGS, `--archive=${ARCHIVE}`], apps: [await jar('Till.java'), await jar('Sampler.java')], heap: '512m' }), wrong = [];

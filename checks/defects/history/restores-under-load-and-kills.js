@@ -1,7 +1,7 @@
 // Happens: the feed shows parts of a large value that is being restored. A type is also set back under writes while a node dies, that is undone, and Yjs rooms are set back twice and copied.
 // Should: each object gets its past state whole, the printed moments lose no write, and a copy that follows the feed ends up right.
 const { check, defect, say, sleep, until, together, THREE_NODES, Cluster, jar, write, read, must } = require('../lib');
-const { ARCHIVE, FLAGS, tenure, mustRun, moment, Copy, exportOf, at } = require('../lib/history');
+const { ARCHIVE, FLAGS, mustRun, moment, Copy, exportOf, at } = require('../lib/history');
 const { editor, npm } = require('../lib/yjs');
 
 const TILLS = 100;
