@@ -3,7 +3,7 @@
 const fs = require('fs'), path = require('path'), run = require('util').promisify(require('child_process').execFile);
 const { now, sleep, file } = require('../util'), { uuid7 } = require('../client'), { REGIONS } = require('../cluster');
 
-const PARTS = ['disks', 'membership', 'hostile', 'objects', 'sockets', 'yjs', 'jars', 'operator', 'clients', 'certificates', 'credentials', 'storage', 'machines', 'churn', 'placement', 'reads', 'raw'];
+const PARTS = ['disks', 'membership', 'hostile', 'objects', 'sockets', 'yjs', 'jars', 'operator', 'clients', 'certificates', 'credentials', 'storage', 'machines', 'churn', 'placement', 'reads', 'raw', 'streams', 'archive'];
 
 async function findJdk() {
   const { stderr } = await run('./tenure', ['node', '--help'], { env: { ...process.env, JDK_JAVA_OPTIONS: '-XshowSettings:properties' } });
@@ -28,10 +28,11 @@ function sparesOf(cluster) {
 module.exports = async (cluster, load, say) => {
   const { client, dir, options } = cluster, verdicts = new Map(), spares = sparesOf(cluster);
   if (options.layout !== 'together') throw new Error('--further needs --layout together');
-  const jdk = await findJdk(), sources = { sundry: 'Sundry.java', tape: 'Tape.java', box: 'Box.java', saga: 'Saga.java', exchange: 'Exchange.java', old: 'old/Profile.java', new: 'new/Profile.java' };
+  const jdk = await findJdk(), sources = { sundry: 'Sundry.java', tape: 'Tape.java', box: 'Box.java', saga: 'Saga.java', exchange: 'Exchange.java', spring: 'Spring.java', old: 'old/Profile.java', new: 'new/Profile.java' };
   await Promise.all(Object.entries(sources).map(([name, source]) => buildJar(jdk, dir, name, source)));
   fs.copyFileSync(`${dir}/old.jar`, `${dir}/profile.jar`);
-  options['node-option'] = [...options['node-option'], '--app', `${dir}/sundry.jar`, '--app', `${dir}/tape.jar`, '--app', `${dir}/box.jar`, '--app', `${dir}/saga.jar`, '--app', `${dir}/exchange.jar`, '--app', `${dir}/profile.jar`];
+  options['node-option'] = [...options['node-option'], '--app', `${dir}/sundry.jar`, '--app', `${dir}/tape.jar`, '--app', `${dir}/box.jar`, '--app', `${dir}/saga.jar`, '--app', `${dir}/exchange.jar`, '--app', `${dir}/spring.jar`, '--app', `${dir}/profile.jar`];
+  if (options.faults.includes('history')) options['node-option'].push('--archive', cluster.archive = `${dir}/archive`);
 
   function expect(promise, ok, evidence) {
     file(verdicts, promise, ok ? null : evidence);
