@@ -1,4 +1,4 @@
-// Judges a record: node check.js FOLDER [EXAMPLES]. Numbers are those of the promises.
+// Judges a record: node check.js FOLDER [EXAMPLES]. Numbers are those of an earlier list of promises, and not of PROMISES.md.
 const fs = require('fs');
 const hash = text => { let h = 0; for (let i = 0; i < text.length; i++) h = Math.imul(h, 31) + text.charCodeAt(i) | 0; return h; };
 const push = (map, key, value) => (map.get(key) ?? map.set(key, []).get(key)).push(value);
