@@ -72,7 +72,7 @@ module.exports = ({ cluster, client, load, dice, say, usual, expect, call, durin
     const undo = await setBack(moments[0]);
     expect(151, undo, 'the restore has printed no moment that undoes it');
     if (undo) await setBack({ ...end, at: undo });
-    for (const [i, moment] of moments.slice(1).entries()) await setBack(moment, i === 0 && (() => seconds(3).then(usual.kill)));
+    for (const [i, moment] of moments.slice(1).entries()) await setBack(moment, i ? undefined : () => seconds(3).then(usual.kill));
 
     const [erased, kept] = tapes, before = await read(kept);
     const tooEarly = await restore('2020-01-01T00:00:00Z', ...named([kept]));

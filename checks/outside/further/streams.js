@@ -1,5 +1,5 @@
 // Promises 143 to 146. Effects save steps and stream them, clients follow the events over HTTP, and kept instances set timers, through moves and three faults.
-const fs = require('fs'), http = require('http');
+const fs = require('fs'), http = require('http'), { setMaxListeners } = require('events');
 const { now, sleep, until, file } = require('../util'), { uuid7 } = require('../client'), { REGIONS } = require('../cluster'), { series } = require('../load');
 
 /** Gives the `status`, the `text` so far, and whether the body `isWhole`. */
@@ -28,6 +28,7 @@ module.exports = ({ cluster, client, load, dice, say, usual, expect, call, durin
     const { pick, chance, between } = load.dice, stop = new AbortController(), all = async path => (await call(`${path}/all`)).body;
     const springs = series(`spring/s${batch++}`, 6).map(path => ({ path, bodies: [], listeners: [] })), clocks = series(`timed-spring/t${batch++}`, 3);
     let count = 0;
+    setMaxListeners(0, stop.signal);
 
     async function pour({ path, bodies }) {
       const id = `p${count++}`, got = await stream(pick(cluster.edges), path, { body: id, headers: { 'Idempotency-Key': uuid7() }, signal: AbortSignal.timeout(60000) });
