@@ -77,3 +77,23 @@ While their JVMs started, the regions' edges answered within 0.45 s. The first s
 
 Such an edge never meets a gateway's code, apart from one comparison for each parcel of replies. In a profile of `peak` at its full rate, routing, rooms and mailboxes had 6.7% of the samples, or about 5.7 µs, and lookups of homes 2.6%.
 No method had over 0.4%. The largest were the fetch of a hint, the mailbox's hand-over and the touching of calls, which all wait for memory. So the budget of 3.5 µs stays missed. `SharedReads` now compares a hash before it fetches another read, which had 0.14%, and was not timed.
+
+## Level gateways, and late ones
+
+In [the first run through 300 sites](three-hundred-sites.md), the traced calls that were slow between site and host were nearly all those of two gateways' sites. Those two machines were short of cores. And since each site chose by a hash alone, one gateway had three times the load of another.
+
+Sites now choose in a fixed order, among the gateways that do not yet have their part. A busy site also races its first two with four echoes a second (`GatewayRace`), and leaves the first if that is 4 ms later on average.
+A gateway may be late only for its load, so sites leave at random moments, and stay away for one to three minutes. Both changes ran only together, on other machines than before. A room that always has a call open stays where it is.
+
+## The beats
+
+These are single runs of `peak --scale 0.08` through six sites, on six cores of a busy machine.
+
+| With sites; with hosts, ms | Warm write above the floor: p50; p99, ms | CPU for a request, µs |
+|---|--:|--:|
+| **4; 2** | 12.0; 25 | 383 |
+| 4; 1 | 14.2; 47, probably disturbed | 441 |
+| 2; 1 | 10.8; 27 | 453 |
+
+So the beats stay. But a link wrote at the very moment when the loops read their sockets, and so just missed what they passed on. It now writes half a millisecond later, which costs no packet.
+We expected 2 ms from that. On many machines, the time between site and host was 17.4 and 17.8 ms before, and 17.5 and 16.9 after, so it gains half a millisecond at best.

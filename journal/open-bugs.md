@@ -43,7 +43,8 @@ None of these loses a write or gives a wrong answer.
 | Sites restart together on a machine that is short of cores. Calls through them [waited 10 to 12 s](gateways.md#a-testers-runs), probably since their code is still cold | Restart sites a few at a time | The check from outside, with `--layout gateways` |
 | A [leading store](slow-leaders.md) that is only somewhat slower than its peers keeps its work. So does such a [host](slow-hosts.md) if it is its region's only one, or only its costly methods are behind | Drain it | None |
 | A host has just started or joined, and its cores are full. On two cores with TypeScript, writes to its objects [waited up to 10.6 s, and alarms up to 12.1 s](outside-runs.md#the-crossed-command-at-fff64627). On a busier machine writes waited up to 24 s | Leave [room](../docs/sizing.md), and retry under the same key | The crossed run of the check from outside |
-| A host is a little overloaded, as after the loss of a region, and keeps its objects. Its busiest sockets' calls [are refused until they time out](bugs/one-full-host-fails-its-busiest-callers.md) | Leave [room](../docs/sizing.md) on the slowest host | None. It was seen on many machines |
+| A host is overloaded, as after the loss of a region. Its busiest callers [are refused for up to 20 s](bugs/one-full-host-fails-its-busiest-callers.md), until its neighbours have taken objects over, and for longer if they have no room | Leave [room](../docs/sizing.md) on the slowest host | `stress/nearly-full-host-refuses-for-long` |
+| A shard's lead changes hands while a replica is away. That replica may then [copy the whole table](bugs/short-pause-costs-a-whole-table.md#what-is-left), and the shard survives no further loss meanwhile | Raise `--checkpoint-bytes` | None. It was seen on many machines |
 | Stores are added while the hosts' machines are two thirds busy. Some objects [took no write for over 15 s](many-machines-0.3.0.md#300-and-420-cores) in 0.3.0, and that has not been run again | Leave [room](../docs/sizing.md), and retry under the same key | None. It was seen on 105 machines |
 | A host or a region is lost while a cluster at peak is already over 10 s behind. Some objects [do not come back under that load](bugs/region-lost-at-peak-comes-back-late.md#the-full-runs), and survivors can lose their tenancies | Leave [room](../docs/sizing.md) | None. `./tenure bench peak-region-loss` shows it |
 | A region stops hearing the others, soon after nodes have started. Some writes [wait just over 10 s](outside-runs.md#runs-of-1af6f0ee). The cause is not known | Retry under the same key | None. Runs 71 and 94 of the check from outside showed it |
@@ -95,7 +96,6 @@ None of these loses a write or gives a wrong answer.
 | Several turns at once write hundreds of thousands of small entries each. [Their shard's other writes wait](bugs/turn-with-many-small-writes-ends-a-tenancy.md#what-is-open) for up to 12 s, and with too few cores their host loses its tenancy | Write such data in several calls | `turn-with-many-small-writes-ends-a-tenancy` |
 | With four regions or more, a region has the second replicas of those that are nearest to it, so stores in different regions [can differ in size](splitting-in-rounds.md#stores-of-different-regions) | Give that region more stores | `PlannerTest` |
 | A turn of over 1.5 s makes a transfer start again. Each transfer of 512 MiB [reads its source's whole table](splitting-in-rounds.md#what-is-left), so a shard with tens of GiB of small objects sheds them slowly | Grow before shards are that large | `TransferWaitsTest` |
-| Under heavy load, the coordinator [moves a few shares between shards that were level](three-hundred-sites.md#the-answers). Their objects pause | Leave [room](../docs/sizing.md) | None. It was seen on many machines |
 | A TypeScript turn that calls `openSockets()` [costs three times](../docs/raw-sockets.md#speed) as much as one that emits | Use `emit` where clients allow that | None |
 | A large direct message or raw broadcast goes to a gateway [once for each lane behind it](gateways.md#a-testers-runs). Beyond 128 MiB in all, that gateway's rooms subscribe again, and their raw sockets close | Emit large data as an event | None |
 | `restore` says that the cluster serves, although its hosts refuse the deployed code for want of its key | Give them [that key](../docs/deploying.md) | None |

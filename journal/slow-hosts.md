@@ -41,6 +41,6 @@ One write waited 25 s in that run, since it lost the draw in each attempt. A wri
 
 ## What is left
 
-A host whose costly methods are behind, while its loops are punctual, gets no relief. Nor do a region's hosts when there is only one.
+A region's only host gets no relief. One whose costly methods are behind [now does](bugs/one-full-host-fails-its-busiest-callers.md#what-was-mended).
 
 A host that shares its core fairly with seven other busy processes waits about 25 ms at a time, and is not called starved. We kept the earlier limit of 30 ms, because on a machine that is merely full every host would otherwise fail its probes.

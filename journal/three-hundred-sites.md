@@ -1,5 +1,7 @@
 # The peak through 300 sites
 
+This page has two clusters. [The second](#the-second-cluster) has the newer figures.
+
 ## The questions
 
 Sites and gateways have run as some dozens of processes on one machine, where packets cost little and every node shares the same cores. That leaves these questions:
@@ -11,21 +13,11 @@ Sites and gateways have run as some dozens of processes on one machine, where pa
 
 The smallest cluster for that has six sites and their clients on each of 50 machines, 30 gateways, and 40 stores. [Twenty-five stores](where-the-time-goes.md) had no room for a slow machine, let alone a lost region.
 
-## The questions for a second run
-
-The first run left the Musts for waits and for a frozen region missed. Its tail came from two gateways and one store that were short of cores, from moving shares, and from tunnels that cost each machine over a core, whatever its size. One machine shows none of that.
-
-1. Do level gateways, resting shares and fewer, larger stores bring the p99 under 60 ms, also beside the room?
-2. Does a frozen region still fail calls?
-3. Do 30 edges and 224 cores in all carry the peak without sites?
-
-One cluster answers all three: 30 edges of four cores, 15 stores with 104 cores, and the 50 machines of the sites and clients. If the stores lack room for a lost region, ten hosts are added.
-
 ## The method
 
 The servers are those of `7c6e2ffa`, with TLS and tokens, on virtual machines in five regions that are 30 to 150 ms apart. The sites were 2, 8, 16, 28 or 40 ms from their nearest region, 60 at each distance.
 Each site was a process that believed it had one core. Its clients stood on the same machine, so their packets never passed the machine's tunnel, and the sites are cheaper here than real ones would be.
-Gateways had three cores, and stores four. Each row is one run, on the same 40 million objects and in this order. [docs/results/7c6e2ffa](../docs/results/7c6e2ffa) has the reports, and [another page](where-the-time-goes.md) the table of phases.
+Gateways had three cores, and stores four. Each row is one run, on the same 40 million objects and in this order. [docs/results/7c6e2ffa](../docs/results/7c6e2ffa) has the reports.
 
 Waits are a warm write's, in ms above a floor that includes the site's distance. The median machine's echo was 8 to 11 ms at p99, and under 1.2% of the servers' cores were stolen.
 **No answer was wrong in any run, and both witnesses found every promise held,** the 10 s included. They have few objects, and none that is busy.
@@ -71,3 +63,56 @@ These are estimates from the runs above, for machines of one core. [Such a machi
 - No site or gateway was frozen by itself. The frozen region's six gateways were, and its 60 sites went on through other regions.
 - The run with 30 edges on 224 cores was not repeated on this commit.
 - These runs held 288 core-hours.
+
+## The questions for a second run
+
+The first run left the Musts for waits and for a frozen region missed. Its tail came from two gateways and one store that were short of cores, from moving shares, and from tunnels that cost each machine over a core, whatever its size. One machine shows none of that.
+
+1. Do level gateways, resting shares and fewer, larger stores bring the p99 under 60 ms, also beside the room?
+2. Does a frozen region still fail calls?
+3. Do 30 edges and 224 cores in all carry the peak without sites?
+
+One cluster answers all three: 30 edges of four cores, 15 stores with 104 cores, and the 50 machines of the sites and clients. If the stores lack room for a lost region, ten hosts are added.
+
+## The second cluster
+
+The sites, distances and security were as before. Runs 1 to 4 are of `633350bd`. The others are of `032b91dd`, which [keeps the log for a silent follower](bugs/short-pause-costs-a-whole-table.md) and [sends bundles a little later](gateways.md#the-beats).
+All used the same 40 million objects, in this order. [docs/results/633350bd](../docs/results/633350bd) has the reports, and [another page](where-the-time-goes.md) the table of phases. It held 488 core-hours.
+
+**Every run lost far more than 1% of its cores to the hypervisor,** and more as the hour went on. So the tails say little about good machines. Waits are a warm write's, in ms above the floor.
+
+| Run | Stolen | Echo, p99 | Failed | p50; p99 | Also |
+|---|--:|--:|--:|--:|---|
+| 1. Through 300 sites | 4.1% | 9 | 0 | 27.5; **64** | Regions had 49 to 77 |
+| 2. With the room of 50,000 | 4.2% | 9 | 0 | 28; **305** | The room's p99 was 232. A store had 27% stolen, and a machine of sites 34% |
+| 4. Without sites, on 224 cores | 4.5% | 19 | 0 | 31; **160** | 127 cores were busy |
+| 5. As 1, soon after a restart of all nodes | 5.8% | 11 | 0 | 30; **102** | Two gateways had over half stolen, and large merges ran |
+| 6. As 2 | 7.2% | 19 | 0 | 27; **231** | The room's p99 was 281 |
+
+In the other runs a host froze for 20 s, and 20 s later region c for 35 s. Each had 44 million requests.
+
+| Run | Stolen | Failed | The host's objects: half; all back, s | The region's | Witnesses |
+|---|--:|--:|--:|--:|---|
+| 3. Three hosts in a region | 3.8% | **about 7%** | no score | a third only after the thaw | **P5 broke,** for 41 s |
+| 7. The same, after the fix | 5.8% | **20** | 6.2; **10.2** | 7.9; **16.0** | held |
+| 8. Five hosts in a region, with 80 more cores | 6.3% | **10** | 4.0; 9.5 | 6.6; **15.6** | held |
+| 9. That, with 11,000 spare connections for each generator in place of 6,000 | 8.9% | **526** | 3.9; 5.1 | 7.2; **14.7** | held |
+
+Run 8 warmed up for 60 s in place of 30, since its new hosts were cold.
+
+| | Target | |
+|---|---|---|
+| Success through sites | 99.99% | Met, even with the faults once they were mended |
+| The p99 through sites | 60 ms | **Missed,** by 4 ms at best |
+| The room's p99 | 300 ms | Met |
+| The others' p99 beside it | 60 ms, or 69 by the echo | **Missed.** The room added under 1 ms to the median, so these runs do not show what it costs the tail |
+| 30 edges on 224 cores | 50 ms, or 59 by the echo | Carried, but the p99 is **missed** |
+| Frozen: none fails, and all are back in 10 s | | **Missed.** Failures fell from 80,000 to tens or hundreds, but the last object came later than on 40 stores |
+| Packets for a write at a site | 1.5 | 1.03 for a request, or 1.71 if all count for the writes. We again ran no load of writes alone |
+
+- **No share moved** during the storing, and the map stood still in the first run. Table readers took 0.09 cores on a store, loads included.
+- **Sites left late gateways.** In the first run, well gateways had 28,000 to 41,000 messages a second, and the latest had 1,000. The first cluster's had 16,000 to 45,000 by chance alone.
+- **Shards are still not sized by load, but the figures say what that would save.** The same peak kept 46 cores busy in 40 stores, and 30 in 15. With their networks it was 95 and 52. Until then, an operator gets that by choosing few large stores.
+- **Cores do not limit a region's recovery.** In run 9 the new leaders stood after 1.6 s, and the heirs' machines were 24 to 76% busy. But the three shards had their refuges in a, b and e, while their leaders stayed in d until the 17th second. So every step of a takeover crossed 100 ms or more.
+  From the fourth second on, a traced call took 1 to 2 s above its floor. Two million requests also waited for one of their generator's connections, so a part of the 15 s is the clients' own queue. We did not find out how large a part. A lead that follows its heirs at once is what to try next.
+- **Run 3 reported 21 events that never came.** Its two generators had not waited for any: they had seen all events, and then writes that had timed out were applied. `bench` now reports only events for which its wait has run out. That explanation is from the logs and the code, and was not reproduced.

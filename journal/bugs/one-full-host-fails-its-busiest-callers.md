@@ -1,6 +1,6 @@
 # One full host fails its busiest callers
 
-This is open. It was seen [through 300 sites](../three-hundred-sites.md) with the servers of `7c6e2ffa`, and [on bad machines](../where-the-time-goes.md#what-limited-3b49e20f) with those of `3b49e20f`. No test shows it. It loses nothing, and gives no wrong answer.
+This is [partly mended](#what-was-mended). It was seen [through 300 sites](../three-hundred-sites.md) with the servers of `7c6e2ffa`, and [on bad machines](../where-the-time-goes.md#what-limited-3b49e20f) with those of `3b49e20f`. It loses nothing, and gives no wrong answer.
 
 ## What happened
 
@@ -26,8 +26,20 @@ This is from reading `AdmissionController` and `ConcurrencyLimit`, and no run ha
 
 Rule 7 of [flow control](../../docs/flow.md) means the second point: a flood waits behind itself. The fault is that a host stays 3% short for 45 s beside seven that have room.
 
-## What might mend it
+## What was mended
 
-A host that has reported pressure for some seconds should give shares to neighbours that report none. That removes the shortfall, whoever bears it. A later commit lets a write whose key is seconds old wait in a line of its own, which may spread the failures. It has not run at this size.
+[Relief](../slow-hosts.md) came after that run, and should have removed the shortfall. `stress/nearly-full-host-refuses-for-long` showed that it often did not begin: a host whose turns queue beside a punctual loop reports no pressure.
+These are single runs of three hosts with a core each, on a busy machine. The script changed between them, so the shortfall differs.
 
-Until then, size stores so that the slowest has room after the loss of a region.
+| | The host is short by about | The longest wait, s |
+|---|--:|--:|
+| Before | 15% | 38, and still rising when the run ended |
+| A host is also behind if a tenth of its turns are late (`LateTurns`) | 10% | 20 |
+| It also keeps less than it serves, and hands busy objects over first | 15% | 12 |
+| That, and hands over four times as fast, but beside nearly full neighbours | 35% | 34 |
+| The same, beside neighbours with room | 50% | 39, and rising |
+| It is judged by the calls that it answers, and not by those that reach it | 35% | 18 |
+
+**So the script still fails its 10 s.** Relief waits five seconds, handing over takes the host's own time, and the busiest objects are served last until the backlog is gone.
+
+On [the second cluster](../three-hundred-sites.md#the-second-cluster), the same faults failed 10 to 526 requests in place of 80,000. It had other machines, and the resending of rooms' calls and admission had been mended too.
