@@ -17,7 +17,7 @@ The smallest cluster for that has six sites and their clients on each of 50 mach
 
 The servers are those of `7c6e2ffa`, with TLS and tokens, on virtual machines in five regions that are 30 to 150 ms apart. The sites were 2, 8, 16, 28 or 40 ms from their nearest region, 60 at each distance.
 Each site was a process that believed it had one core. Its clients stood on the same machine, so their packets never passed the machine's tunnel, and the sites are cheaper here than real ones would be.
-Gateways had three cores, and stores four. Each row is one run, on the same 40 million objects and in this order. [docs/results/7c6e2ffa](../docs/results/7c6e2ffa) has the reports.
+Gateways had three cores, and stores four. Each row is one run, on the same 40 million objects and in this order. [results/7c6e2ffa](results/7c6e2ffa) has the reports.
 
 Waits are a warm write's, in ms above a floor that includes the site's distance. The median machine's echo was 8 to 11 ms at p99, and under 1.2% of the servers' cores were stolen.
 **No answer was wrong in any run, and both witnesses found every promise held,** the 10 s included. They have few objects, and none that is busy.

@@ -35,7 +35,7 @@ The limits are counted so:
 
 ## Earlier tables
 
-[The reports](../docs/results/7c6e2ffa) of `7c6e2ffa` are of 40 stores with four cores each, on calmer machines. Its typical write took 26 ms, and its p99 was 92. The history of this page has both earlier tables in full.
+[The reports](results/7c6e2ffa) of `7c6e2ffa` are of 40 stores with four cores each, on calmer machines. Its typical write took 26 ms, and its p99 was 92. The history of this page has both earlier tables in full.
 
 ## What limited 3b49e20f
 
