@@ -78,7 +78,7 @@ module.exports = ({ cluster, client, load, dice, say, usual, expect, call, durin
     const tooEarly = await restore('2020-01-01T00:00:00Z', ...named([kept]));
     expect(152, tooEarly.code && show(await read(kept)) === show(before), `a time before the history was accepted: ${tooEarly.output}`);
 
-    const [erasure] = await Promise.all([cluster.commandAt(cluster.edges, 'erase', erased.path), seconds(3).then(usual.stutter)]);
+    const [erasure] = await Promise.all([cluster.commandAt([cluster.edges[0]], 'erase', erased.path), seconds(3).then(usual.stutter)]);
     expect(162, erasure.code === 0, `the erasure failed: ${erasure.output}`);
     const revival = await restore(moments[0].at, ...named([erased])), write = erased.writes.at(-1), repeat = await call(`${erased.path}/append`, { id: write.id }, write);
     expect(162, repeat.body?.code === 'key_expired', `after the erasure, a repeat got ${show(repeat.body)}`);
