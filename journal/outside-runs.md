@@ -617,3 +617,27 @@ The whole command ran once, unchanged and with no patch, on eight cores that not
 | 8 | 3 of 76,817 owed waits, of 10.3 to 10.6 s, after the heal of `last-copy:310`. The longest was 8.0 s in `grow:303`, 8.9 s in `rolling:309` and 9.5 s in `follow:300` |
 | 31 | 4 of 3,197 alarms, all of `till` objects. Two were 10.8 and 12.1 s overdue in `follow:300`, from before its kill. Two were 10.2 and 11.8 s overdue from the kill in `grow:303`. Their causes were not traced |
 | 100 | After 1 of 16 ends of a host, one of its children's ids was alive. The id was probably in use again: it was 2643, and the machine's ids had wrapped, and stood at 1798 six seconds before and at 6642 forty seconds after. The check compares only ids, so this is not proven |
+
+## The last check of 0.4.0
+
+A checker who wrote none of the code made these runs. It also compared the manual with that of 541883dea, and put back about 35 promises, limits and steps that the cut had lost. One page still denied point-in-time recovery.
+
+### Before the last fixes
+
+All ran on 3d2bbbae, while other work used the same cores and the machine's load average was 65 to 160.
+
+| Options | Cores | Requests | Verdict |
+|---|--:|--:|---|
+| `--pin --cores 2 --rate 1200 --faults known` | 8 | 775,431 | Kept. The longest owed wait was 9.1 s in `all-killed:503`, and otherwise 4.5 s |
+| `--rate 60 --objects 300 --further --faults streams,history` | 4 | | **Not set up.** A mistake in the new script ended it in the fourth restore, so the usual judge never ran. The 10,673 checks that the two faults had made were kept |
+| The same, with `--faults history:101` | 4 | 91,225 | **162 was reported as broken,** since the script gave `erase` a list of addresses, which it does not take. So nothing had been erased. All else was kept, with nine restores of twelve objects and one of the whole cluster |
+
+The script now gives `erase` one address. The new judges were seen to fail:
+
+| What was spoilt | Caught by |
+|---|---|
+| A copy of `Spring` whose timers are 5 ms early, which drops a piece of some bodies and some events, and which names its steps by the epoch | 143, 144, 145 and 146, in one run of `streams` |
+| The record's moment, moved one second earlier; later | 150, 230 times; 41, 249 times |
+| The erasure, by the mistake above | All four checks of 162 |
+
+The README's commands, a restore to a moment and a crash of the owner worked in a fresh clone, and in its release archive outside the checkout. The whiteboard's page was fetched, but not opened in a browser.
