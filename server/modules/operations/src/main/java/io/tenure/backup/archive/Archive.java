@@ -3,6 +3,7 @@ package io.tenure.backup.archive;
 import io.tenure.backup.BackupException;
 import io.tenure.backup.Parallel;
 import io.tenure.backup.storage.BackupStorage;
+import io.tenure.wire.KnownShards;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,8 @@ public final class Archive {
 
   /** For the shards that lie in a jurisdiction's place. */
   private final Map<Integer, BackupStorage> foldersElsewhere = new ConcurrentHashMap<>();
+
+  private final Set<KnownShards> confirmed = ConcurrentHashMap.newKeySet();
 
   private Archive(BackupStorage place, String cluster) {
     this.storage = place.within(cluster + "/");
@@ -116,6 +119,14 @@ public final class Archive {
       }
     }
     return roster;
+  }
+
+  /** Throws if the roster has lost anything that it had when a file of this shard was written. */
+  void requireNotesOf(int shard, KnownShards known) throws BackupException, IOException {
+    if (!confirmed.contains(known)) {
+      Roster.in(foldersElsewhere.getOrDefault(shard, storage)).requireAllOf(known);
+      confirmed.add(known);
+    }
   }
 
   /** That of all the places which were given. It names the jurisdictions whose places were not. */

@@ -5,6 +5,7 @@ import io.tenure.backup.BackupReader;
 import io.tenure.backup.Parallel;
 import io.tenure.backup.Selection;
 import io.tenure.backup.archive.ShardFiles.Chain;
+import io.tenure.backup.archive.ShardFiles.OpenBase;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +29,7 @@ public final class ArchiveCheck {
             : 0;
     List<Span> common = List.of(new Span(first, Long.MAX_VALUE));
     for (int shard : roster.shards()) {
-      common = overlapOf(common, joined(spansOf(archive.shard(shard), roster)));
+      common = overlapOf(common, joined(spansOf(archive, shard, roster)));
     }
     if (common.isEmpty()) {
       throw BackupException.outsideHistory(
@@ -42,8 +43,9 @@ public final class ArchiveCheck {
         .toList();
   }
 
-  private static List<Span> spansOf(ShardFiles files, Roster roster)
+  private static List<Span> spansOf(Archive archive, int shard, Roster roster)
       throws BackupException, IOException, InterruptedException {
+    ShardFiles files = archive.shard(shard);
     List<Span> spans = new ArrayList<>();
     if (roster.born().containsKey(files.shard)) {
       spans.add(new Span(0, roster.born().get(files.shard)));
@@ -53,7 +55,9 @@ public final class ArchiveCheck {
     boolean keepsNoShares = false;
     for (int i = 0; i < bases.size(); i++) {
       Base base = bases.get(i);
-      BackupReader rows = files.open(base).rows();
+      OpenBase open = files.open(base);
+      archive.requireNotesOf(shard, open.header().getKnown());
+      BackupReader rows = open.rows();
       rows.forEachPage(rows.manifest().sources(), (_, _) -> {});
       long until = i + 1 < bases.size() ? bases.get(i + 1).time() : Long.MAX_VALUE;
       Chain log = files.chain(OptionalLong.of(base.term()), base.time(), until);
@@ -61,7 +65,11 @@ public final class ArchiveCheck {
           Parallel.map(
               log.segments(),
               FILES_AT_ONCE,
-              it -> files.read(it, Selection.EVERYTHING).keepsNoShares());
+              it -> {
+                SegmentFile file = files.read(it, Selection.EVERYTHING);
+                archive.requireNotesOf(shard, file.known());
+                return file.keepsNoShares();
+              });
       keepsNoShares = !areEmpty.isEmpty() && areEmpty.getLast();
       boolean isCut = log.end() < until && (i + 1 < bases.size() || log.resumes().isPresent());
       if (isCut && gaps.stream().noneMatch(gap -> log.end() <= gap && gap <= until)) {

@@ -206,6 +206,7 @@ final class BaseKeeper {
         BaseHeader.newBuilder()
             .setManifest(ByteString.copyFrom(manifest.encode()))
             .setState(state)
+            .setKnown(archiver.logWriter.known())
             .addAllEnds(rows.ends());
     files.storage.write(base.name(), Sealed.of(header.build()));
     return base;

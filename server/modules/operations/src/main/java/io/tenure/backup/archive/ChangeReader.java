@@ -175,6 +175,7 @@ public final class ChangeReader {
     }
     Segment segment = track.listed.element();
     SegmentFile file = track.files.read(segment, wanted);
+    archive.requireNotesOf(track.files.shard, file.known());
     long room = MOST_HELD_BYTES / tracks.size();
     for (Change change : file.changes()) {
       if ((change.hasCommit() || change.hasScrubbed()) && change.getTime() > track.reached) {

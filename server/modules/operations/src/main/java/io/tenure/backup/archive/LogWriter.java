@@ -10,6 +10,7 @@ import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
 import io.tenure.wire.HistoryPosition;
 import io.tenure.wire.HistoryState;
+import io.tenure.wire.KnownShards;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -48,6 +49,7 @@ final class LogWriter {
   private Roster roster;
   private long rosterVersion;
   private long dueNanos = System.nanoTime();
+  private volatile KnownShards known = KnownShards.getDefaultInstance();
   private volatile Delivered delivered;
   private volatile long caughtUpNanos = System.nanoTime();
   private volatile long aheadNanos;
@@ -63,6 +65,11 @@ final class LogWriter {
   /** Empty until it has delivered anything. */
   Optional<Delivered> delivered() {
     return Optional.ofNullable(delivered);
+  }
+
+  /** What it has last found or noted in the roster. */
+  KnownShards known() {
+    return known;
   }
 
   /** For how long the oldest change that the archive lacks may have waited for this leader. */
@@ -136,7 +143,7 @@ final class LogWriter {
     var segment = new Segment(term, repeats ? open.from() : from, slice.end().getTime(), 0);
     List<Change> changes = new ArrayList<>(repeats ? openChanges : List.of());
     changes.addAll(slice.changes());
-    var file = new SegmentFile(changes, keepsNoShares);
+    var file = new SegmentFile(changes, keepsNoShares, known);
     while (!replaced.isEmpty()) {
       files.storage.delete(replaced.element().name());
       replaced.remove();
@@ -176,6 +183,7 @@ final class LogWriter {
     for (int shard : archiver.neighboursAmong(map.getRetiredShardsList())) {
       noted.noteRetirement(storage, shard, Math.max(state.getLast().getTime(), Times.now()));
     }
+    known = noted.known();
     roster = noted;
     rosterVersion = map.getVersion();
   }

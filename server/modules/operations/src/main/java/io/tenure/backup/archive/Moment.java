@@ -20,6 +20,7 @@ import io.tenure.store.shard.history.HistoryReplay;
 import io.tenure.wire.Change;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.KeyRange;
+import io.tenure.wire.KnownShards;
 import io.tenure.wire.Lease;
 import io.tenure.wire.ObjectPiece;
 import io.tenure.wire.ReadSnapshot;
@@ -68,7 +69,7 @@ public final class Moment {
   private record Unknown(BackupException why) implements Part {}
 
   /** A shard's objects at the moment. The snapshot is null if none of them is wanted. */
-  private record Rebuilt(Present part, ShardState state, Snapshot rows) {}
+  private record Rebuilt(Present part, ShardState state, Snapshot rows, KnownShards known) {}
 
   private final Archive archive;
   private final long time;
@@ -189,15 +190,17 @@ public final class Moment {
                 present,
                 REPLAYS_AT_ONCE,
                 part -> {
+                  Optional<Rebuilt> rebuilt = Optional.empty();
                   try {
-                    return Optional.of(rebuild(part, wanted, scratch));
+                    rebuilt = Optional.of(rebuild(part, wanted, scratch));
+                    archive.requireNotesOf(part.files().shard, rebuilt.get().known());
                   } catch (BackupException e) {
                     if (wanted.names().isEmpty()) {
                       throw e;
                     }
                     failures.add(e);
-                    return Optional.<Rebuilt>empty();
                   }
+                  return rebuilt;
                 })
             .stream()
             .flatMap(Optional::stream)
@@ -253,14 +256,15 @@ public final class Moment {
             replay.add(part.removals().from(piece));
           }
         });
+    KnownShards[] known = {base.header().getKnown()};
     long[] reached = {base.base().time()};
     Pipeline.forEachResult(
         part.log(),
         atOnce,
-        segment -> Map.entry(segment, part.files().read(segment, wanted).changes()),
+        segment -> Map.entry(segment, part.files().read(segment, wanted)),
         file -> {
           try {
-            for (Change change : file.getValue()) {
+            for (Change change : file.getValue().changes()) {
               if (change.getTime() > reached[0] && change.getTime() <= time) {
                 if (!change.hasShard()) {
                   requireHistoryOf(change.getObject(), part.removals());
@@ -272,9 +276,11 @@ public final class Moment {
             throw ShardFiles.damaged(
                 part.files().pathOf(file.getKey().name()), "does not fit: " + e.getMessage());
           }
+          known[0] = file.getValue().known();
           reached[0] = file.getKey().to();
         });
-    return new Rebuilt(part, replay.state, replay.begun == null ? null : replay.begun.finish());
+    return new Rebuilt(
+        part, replay.state, replay.begun == null ? null : replay.begun.finish(), known[0]);
   }
 
   /** An erased object counts as deleted. One that has gone into a jurisdiction still exists. */

@@ -177,7 +177,7 @@ final class Purger {
                             ? it
                             : removals.from(it))
                 .toList();
-        var _ = files.write(segment, new SegmentFile(left, file.keepsNoShares()));
+        var _ = files.write(segment, new SegmentFile(left, file.keepsNoShares(), file.known()));
       }
     }
     for (Base each : files.bases()) {

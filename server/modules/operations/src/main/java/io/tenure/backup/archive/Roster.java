@@ -1,6 +1,8 @@
 package io.tenure.backup.archive;
 
+import io.tenure.backup.BackupException;
 import io.tenure.backup.storage.BackupStorage;
+import io.tenure.wire.KnownShards;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -49,6 +51,24 @@ record Roster(
       }
     }
     return roster;
+  }
+
+  KnownShards known() {
+    return KnownShards.newBuilder().addAllShards(shards).addAllElsewhere(elsewhere).build();
+  }
+
+  void requireAllOf(KnownShards known) throws BackupException {
+    for (int shard : known.getShardsList()) {
+      if (!shards.contains(shard)) {
+        throw ShardFiles.damaged(
+            FOLDER + shard, "is missing, although other files say that there was such a shard");
+      }
+    }
+    for (String jurisdiction : known.getElsewhereList()) {
+      if (!elsewhere.contains(jurisdiction)) {
+        throw ShardFiles.damaged(ELSEWHERE + jurisdiction, "is missing");
+      }
+    }
   }
 
   void addAll(Roster other) {

@@ -9,6 +9,7 @@ import io.tenure.backup.storage.BackupStorage;
 import io.tenure.wire.Change;
 import io.tenure.wire.ChangeBlock;
 import io.tenure.wire.Formats;
+import io.tenure.wire.KnownShards;
 import io.tenure.wire.SegmentHeader;
 import io.tenure.wire.Shares;
 import java.io.IOException;
@@ -27,7 +28,7 @@ import java.util.stream.Stream;
  *
  * @param changes in the order of their times
  */
-record SegmentFile(List<Change> changes, boolean keepsNoShares) {
+record SegmentFile(List<Change> changes, boolean keepsNoShares, KnownShards known) {
   /** Before compression. */
   private static final int BLOCK_BYTES = 128 << 10;
 
@@ -54,7 +55,8 @@ record SegmentFile(List<Change> changes, boolean keepsNoShares) {
         SegmentHeader.newBuilder()
             .setFormat(Formats.NEWEST)
             .setName(name)
-            .setKeepsNoShares(keepsNoShares);
+            .setKeepsNoShares(keepsNoShares)
+            .setKnown(known);
     for (Change change : changes) {
       if (change.hasShard()) {
         header.addOwn(change);
@@ -122,7 +124,7 @@ record SegmentFile(List<Change> changes, boolean keepsNoShares) {
       }
     }
     changes.sort(comparingLong(Change::getTime));
-    return new SegmentFile(changes, header.getKeepsNoShares());
+    return new SegmentFile(changes, header.getKeepsNoShares(), header.getKnown());
   }
 
   private static List<Change> changesIn(String name, SegmentHeader.Block block, byte[] compressed)

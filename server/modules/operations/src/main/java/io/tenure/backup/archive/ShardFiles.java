@@ -174,7 +174,8 @@ final class ShardFiles {
                 wanted);
         return new SegmentFile(
             file.changes().stream().filter(it -> it.getTime() <= segment.to()).toList(),
-            file.keepsNoShares());
+            file.keepsNoShares(),
+            file.known());
       } catch (NoSuchFileException _) {
         Optional<Segment> longer = replacementOf(present);
         if (longer.isEmpty()) {

@@ -56,6 +56,24 @@ class ArchiveFilesTest {
   }
 
   @Test
+  void aShardsNoteAndItsFilesAreMissing_theOthersFilesShowIt() throws Exception {
+    roster.noteShard(archive.storage, 2);
+    write(1, 0, 100, 10);
+    archive.storage.delete(Roster.FOLDER + 2);
+
+    assertThatThrownBy(() -> timesAfter(0)).hasMessageContaining("shards/2 is missing");
+  }
+
+  @Test
+  void theNoteOfAJurisdictionsPlaceIsMissing_theOthersFilesShowIt() throws Exception {
+    roster.noteElsewhere(archive.storage, "eu");
+    write(1, 0, 100, 10);
+    archive.storage.delete(Roster.FOLDER + "elsewhere-eu");
+
+    assertThatThrownBy(() -> timesAfter(0)).hasMessageContaining("shards/elsewhere-eu is missing");
+  }
+
+  @Test
   void oneShardIsBehind_noOthersChangeOvertakesIt() throws Exception {
     write(1, 0, 100, 10, 60);
     write(2, 0, 50, 20);
@@ -80,7 +98,7 @@ class ArchiveFilesTest {
   void aShardIsBornAndAnotherRetires_theReaderGoesOn() throws Exception {
     write(1, 0, 100, 10, 90);
     write(2, 0, 30, 20);
-    archive.shard(2).write(new Segment(0, 30, 40, 0), new SegmentFile(List.of(), true));
+    archive.shard(2).write(new Segment(0, 30, 40, 0), new SegmentFile(List.of(), true, roster.known()));
     roster.noteRetirement(archive.storage, 2, 45);
     roster.noteBirth(archive.storage, 3, 60);
     write(3, 60, 100, 70);
@@ -120,7 +138,7 @@ class ArchiveFilesTest {
 
   @Test
   void anyByteIsAlteredOrTheFileIsCut_itIsRefused() throws Exception {
-    byte[] sound = new SegmentFile(List.of(change("t/a", 5, 10)), false).encode("name");
+    byte[] sound = new SegmentFile(List.of(change("t/a", 5, 10)), false, roster.known()).encode("name");
     for (int i = 0; i < sound.length; i++) {
       byte[] altered = sound.clone();
       altered[i] ^= 0x10;
@@ -137,7 +155,7 @@ class ArchiveFilesTest {
   void oneObjectIsWantedOfALargeFile_littleOfItIsRead() throws Exception {
     List<Change> changes =
         LongStream.range(0, 20_000).mapToObj(it -> change("t/" + it % 5000, it, 200)).toList();
-    byte[] file = new SegmentFile(changes, false).encode("name");
+    byte[] file = new SegmentFile(changes, false, roster.known()).encode("name");
     int[] read = {0};
 
     assertThat(
@@ -160,7 +178,7 @@ class ArchiveFilesTest {
     roster.noteShard(archive.storage, shard);
     List<Change> changes =
         LongStream.of(times).mapToObj(it -> change("t/" + shard, it, 10)).toList();
-    archive.shard(shard).write(new Segment(0, from, to, 0), new SegmentFile(changes, false));
+    archive.shard(shard).write(new Segment(0, from, to, 0), new SegmentFile(changes, false, roster.known()));
   }
 
   private static Change change(String object, long time, int bytes) {
