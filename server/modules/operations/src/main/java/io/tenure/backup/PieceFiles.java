@@ -42,6 +42,7 @@ public final class PieceFiles implements AutoCloseable {
     int partBytes = Math.ceilDiv(value.size(), Math.ceilDiv(value.size(), RestorePieces.BYTES));
     for (int from = 0; from < value.size(); from += partBytes) {
       ByteString part = value.substring(from, Math.min(from + partBytes, value.size()));
+      open.setEndsWithinValue(from + partBytes < value.size());
       open.setContinuesValue(from > 0).addRows(row.toBuilder().setValue(part));
       endPiece();
     }

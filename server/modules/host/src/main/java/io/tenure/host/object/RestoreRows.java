@@ -244,7 +244,7 @@ record RestoreRows(Turn turn) {
       turn.put(row.getKey(), begun == null ? row.getValue() : begun.concat(row.getValue()));
     }
     turn.delete(RestorePieces.keyOf(index));
-    head.setCopied(index + 1);
+    head.setCopied(index + 1).setEndsWithinValue(piece.getEndsWithinValue());
     boolean isLast = head.getCopied() >= head.getPieces();
     if (isLast && head.hasDropsAlarmsDueAtMillis()) {
       dropAlarmsDueAt(head.getDropsAlarmsDueAtMillis());

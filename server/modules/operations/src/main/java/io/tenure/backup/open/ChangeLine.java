@@ -1,15 +1,16 @@
 package io.tenure.backup.open;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.backup.archive.Times;
 import io.tenure.runtime.fields.FieldRow;
 import io.tenure.runtime.sql.SqliteFile;
 import io.tenure.runtime.values.JsonText;
-import io.tenure.runtime.values.ValueJson;
 import io.tenure.wire.Change;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.KeyRange;
+import io.tenure.wire.RestoreHead;
 import io.tenure.wire.StateKeys;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,8 +25,7 @@ final class ChangeLine {
         Commit.parse(change.hasCommit() ? change.getCommit() : change.getScrubbed().getCommit());
     List<String> entries = new ArrayList<>();
     boolean changesDatabase = false;
-    boolean isPartOfRestore =
-        commit.systemWrites().stream().anyMatch(it -> it.getKey().equals(StateKeys.RESTORE_HEAD));
+    boolean isCutShort = commit.systemWrites().stream().anyMatch(ChangeLine::saysValueIsCutShort);
     for (KeyRange range : commit.rare().getClearsList()) {
       changesDatabase |= SqliteFile.hasRow(range.getFrom());
       FieldRow.mapBetween(range.getFrom(), range.getTo())
@@ -37,7 +37,7 @@ final class ChangeLine {
     for (Entry write : commit.copyOfWrites()) {
       if (SqliteFile.hasRow(write.getKey())) {
         changesDatabase = true;
-      } else if (!StateKeys.isLasting(write.getKey()) && !(isPartOfRestore && isCutShort(write))) {
+      } else if (!StateKeys.isLasting(write.getKey()) && !isCutShort) {
         Entries.of(write, /* isExact= */ false).ifPresent(entries::add);
       }
     }
@@ -59,10 +59,13 @@ final class ChangeLine {
   }
 
   /** A restore writes a large value in parts, and only the last makes it whole. */
-  private static boolean isCutShort(Entry write) {
-    return write.hasValue()
-        && FieldRow.of(write.getKey()).isPresent()
-        && ValueJson.of(write.getValue()).isEmpty();
+  private static boolean saysValueIsCutShort(Entry write) {
+    try {
+      return write.getKey().equals(StateKeys.RESTORE_HEAD)
+          && RestoreHead.parseFrom(write.getValue()).getEndsWithinValue();
+    } catch (InvalidProtocolBufferException _) {
+      return false;
+    }
   }
 
   /** Whatever a host has sent, it must not break the line. */

@@ -12,7 +12,6 @@ import io.tenure.runtime.values.JsonText;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -82,9 +81,7 @@ final class LineReader implements AutoCloseable {
     for (long lines = 0; lines < skippedLines && next >= 0; lines += next == '\n' ? 1 : 0) {
       next = bytes.read();
     }
-    this.in =
-        JsonText.FACTORY.createParser(
-            ObjectReadContext.empty(), new InputStreamReader(bytes, UTF_8.newDecoder()));
+    this.in = JsonText.FACTORY.createParser(ObjectReadContext.empty(), new Utf8Reader(bytes));
   }
 
   /** Empty at the end of the file. */
