@@ -289,6 +289,34 @@ class ChangesTest {
             "shelf/erased", "counter/recorded/0", "counter/recorded/1", "counter/recorded/2");
   }
 
+  @Test
+  @Order(7)
+  void aShardsFolderAndItsNotesAreLost_noCommandTakesTheRestForAll() throws IOException {
+    cluster.kill(cluster.nodes());
+    String shard;
+    try (Stream<Path> files = Files.walk(archive)) {
+      List<Path> all = files.filter(Files::isRegularFile).toList();
+      shard =
+          all.stream()
+              .map(it -> it.toString().replaceFirst(".*/shard-([0-9]+)/.*|.*", "$1"))
+              .filter(it -> !it.isEmpty())
+              .findFirst()
+              .orElseThrow();
+      for (Path file : all) {
+        if (file.toString().matches(".*/(shard-%1$s/.*|shards/%1$s(-.*)?)".formatted(shard))) {
+          Files.delete(file);
+        }
+      }
+    }
+
+    assertThat(
+            List.of(
+                tenure.fail("export", archive, work.resolve("partial")),
+                tenure.fail("restore", archive, "--verify-only"),
+                tenure.fail("restore", archive, "--verify-only", "--at=latest")))
+        .allMatch(it -> it.contains("shards/" + shard + " is missing"));
+  }
+
   private static String purse(String name, long balance) {
     return "{\"object\": \"purse/%s\", \"entries\": [{\"cell\": \"balance\", \"value\": %d}]}"
         .formatted(name, balance);

@@ -98,7 +98,9 @@ class ArchiveFilesTest {
   void aShardIsBornAndAnotherRetires_theReaderGoesOn() throws Exception {
     write(1, 0, 100, 10, 90);
     write(2, 0, 30, 20);
-    archive.shard(2).write(new Segment(0, 30, 40, 0), new SegmentFile(List.of(), true, roster.known()));
+    archive
+        .shard(2)
+        .write(new Segment(0, 30, 40, 0), new SegmentFile(List.of(), true, roster.known()));
     roster.noteRetirement(archive.storage, 2, 45);
     roster.noteBirth(archive.storage, 3, 60);
     write(3, 60, 100, 70);
@@ -138,7 +140,8 @@ class ArchiveFilesTest {
 
   @Test
   void anyByteIsAlteredOrTheFileIsCut_itIsRefused() throws Exception {
-    byte[] sound = new SegmentFile(List.of(change("t/a", 5, 10)), false, roster.known()).encode("name");
+    byte[] sound =
+        new SegmentFile(List.of(change("t/a", 5, 10)), false, roster.known()).encode("name");
     for (int i = 0; i < sound.length; i++) {
       byte[] altered = sound.clone();
       altered[i] ^= 0x10;
@@ -178,7 +181,9 @@ class ArchiveFilesTest {
     roster.noteShard(archive.storage, shard);
     List<Change> changes =
         LongStream.of(times).mapToObj(it -> change("t/" + shard, it, 10)).toList();
-    archive.shard(shard).write(new Segment(0, from, to, 0), new SegmentFile(changes, false, roster.known()));
+    archive
+        .shard(shard)
+        .write(new Segment(0, from, to, 0), new SegmentFile(changes, false, roster.known()));
   }
 
   private static Change change(String object, long time, int bytes) {
