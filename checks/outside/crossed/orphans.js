@@ -5,12 +5,18 @@ const { sleep } = require('../util');
 const GRACE_MS = 5000;
 
 const read = path => fs.readFile(path, 'utf8').catch(() => '');
-const isAlive = async pid => /\) [^Z]/.test(await read(`/proc/${pid}/stat`));
+
+/** When a living process started, or nothing. That tells it from a later process or thread with the same id. */
+async function startOf(pid) {
+  const stat = await read(`/proc/${pid}/stat`), fields = stat.slice(stat.lastIndexOf(')') + 2).split(' ');
+  return fields[0] === 'Z' ? undefined : fields[19];
+}
 
 async function childrenOf(pid) {
   const threads = await fs.readdir(`/proc/${pid}/task`).catch(() => []);
   const lists = await Promise.all(threads.map(thread => read(`/proc/${pid}/task/${thread}/children`)));
-  return lists.join(' ').match(/\d+/g) ?? [];
+  const children = await Promise.all((lists.join(' ').match(/\d+/g) ?? []).map(async id => ({ id, start: await startOf(id) })));
+  return children.filter(({ start }) => start);
 }
 
 async function watchForOrphans(node, client, isRunning) {
@@ -18,8 +24,8 @@ async function watchForOrphans(node, client, isRunning) {
   for (; isRunning(); await sleep(2000)) {
     if (last && (last.child !== node.child || !node.alive)) {
       await sleep(GRACE_MS);
-      const alive = await Promise.all(last.children.map(isAlive));
-      client.record('mark', { what: 'host ended', id: node.id, orphans: last.children.filter((_, i) => alive[i]) });
+      const alive = await Promise.all(last.children.map(async ({ id, start }) => await startOf(id) === start));
+      client.record('mark', { what: 'host ended', id: node.id, orphans: last.children.filter((_, i) => alive[i]).map(({ id }) => id) });
       last = undefined;
     }
     const { child } = node;
