@@ -161,8 +161,45 @@ The runs of "over 8" refused nothing after the third or the fifth second. Their 
 
 **What limits it.** The servers' three cores are full throughout. About 85,000 refusals a second remain, and an admitted call takes half a second, so a retry that was sent after 1.5 s comes too late.
 
-`hot-flood` ran only on a busy machine. On four cores its goodput was 106% of a capacity of 503, and refusals took 0.4 s. But only 30% of the light clients' writes succeeded, where [earlier runs](waiting-for-admission.md#wrong-guesses) had 96%. At so low a rate the hogs' connections probably pass for light, but 541883de did not run beside it.
+`hot-flood` ran only on a busy machine. On four cores its goodput was 106% of a capacity of 503, and refusals took 0.4 s. But only 30% of the light clients' writes succeeded, where [earlier runs](waiting-for-admission.md#wrong-guesses) had 96%. The next section compares it with 541883de.
 Two pairs of runs without a warm-up, on three crowded cores, settled nothing: goodput was 0.2 and 39% against 13 and 20%, and the light clients got 1 and 54% against 68 and 27%.
+
+## Light clients of a flooded object
+
+Did those changes cost the light clients their 96%? **Most of the loss is older: 541883de is far below 96% too.** A further loss of about five points is possible, and these runs are too few to settle that.
+
+One generator drove both versions in turn, on a busy machine. The servers had four cores and the generator two. No answer was wrong.
+
+```sh
+taskset -c 4-5 ./tenure bench hot-flood --set capacity=1000 --set duration=25s --set aftermath=3s \
+  --dev "--rtt 30,80,150" --dev-cores 0-3     # for 541883de, add: --dev-checkout ../old
+```
+
+The slower object had `--set capacity=500 --set work-micros=2000`. Each figure is one run, in percent. A simulation shared the cores during the first and third pairs at 1 ms.
+
+| A call takes | Version | Light clients' success over HTTP | Over sockets | Hogs' success | Goodput |
+|---|---|---|---|---|---|
+| 1 ms | 541883de | 62; 74; 56; 53 | 69; 64; 57; 51 | 15; 16; 17; 18 | 70; 74; 78; 84 |
+| | 13c43829 | 54; 64; 56; 56 | 56; 55; 55; 52 | 17; 17; 17; 17 | 80; 82; 78; 82 |
+| 2 ms | 541883de | 32; 32 | 27; 27 | 18; 18 | 86; 87 |
+| | 13c43829 | 29; 22 | 21; 24 | 18; 17 | 84; 83 |
+| | &emsp;without reading a waiting socket every 250 ms | 23; 34 | 22; 23 | 17; 18 | 83; 85 |
+
+At 1 ms the means are 61% before and 56% after. The two pairs with like goodput are level. At 2 ms they are 29% and 24%, and both newer runs are below both older ones. Reading waiting sockets does not clearly explain that.
+So the 30% at a capacity of 503 is what 541883de gives at that capacity too.
+
+A throwaway simulation ran each version's `AdmissionController` at three edges, with this workload's crowd and a modelled object. It had none of the sockets' code, and found no difference beyond its scatter. These are the light clients' mean success and its range, in percent.
+
+| | Capacity | 541883de | 13c43829 |
+|---|--:|---|---|
+| A steady flood, 12 seeds | 250 | 66 (60 to 70) | 67 (60 to 71) |
+| | 500 | 76 (69 to 83) | 75 (66 to 79) |
+| | 1,000 | 78 (74 to 85) | 79 (75 to 84) |
+| Its first 25 s, with the host's detector and refusals, 6 seeds | 500 | 70 (67 to 73) | 67 (62 to 71) |
+| | 1,000 | 71 (64 to 77) | 71 (69 to 73) |
+
+**We did not find why both are so low, and changed nothing.** The simulation does not reproduce the fall to 30% at 2 ms. We did not run the version that had 96%, so this machine or the shorter flood may account for part of the gap.
+One weakness did show in the simulation. When the hogs rotate through their idle connections, which the generator's do not, they all pass for light at a capacity of 500. The light clients then get under 10% in both versions.
 
 ## Wrong guesses
 
