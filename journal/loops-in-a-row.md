@@ -43,3 +43,6 @@ One loop for the host is cheapest, but then an application whose methods are dea
 A member whose last turn took over 0.5 ms, or that has waited 1 ms, gets a turn by itself. So a team falls apart under load, and a method that blocks holds up the others no longer than before.
 
 The two kept changes trade about 0.6 ms for 5 µs. Batches every millisecond would buy that time back for half of the gain.
+
+**Whole runs do not show that gain clearly.** Seven took 78 to 96 µs, or 85 on average, against 85 to 91 before. Their p99 was 12.8 to 15.9 ms, against 12.3 to 12.7. A frozen host was back after 4.2 to 5.9 s, against 3.7 and 3.8.
+Those runs were on different machines, and other changes came with them. The two designs were not timed in turn, so this choice rests on the switches alone, and may be the wrong one. To undo it, revert c611b0c72.

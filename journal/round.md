@@ -1,6 +1,6 @@
 # The round that halves the cost of a request
 
-This page says where the round has ended, and what is left. The goals were half of 02eea3b8's CPU for a request, a p99 of 12 ms above the floor, and a lost region back in 5 s. **The CPU is about at its target, and the other two are missed.** [The benchmarks](../BENCHMARKS.md#this-release) have the figures.
+This page says where the round has ended, and what is left. The goals were half of 02eea3b8's CPU for a request, a p99 of 12 ms above the floor, and a lost region back in 5 s. **None of those is met in the worst of three runs.** The CPU is 0.48 to 0.61 of the older one. [The benchmarks](../BENCHMARKS.md#this-release) have the figures.
 
 ## Wrong answers
 
@@ -78,6 +78,7 @@ These are the runs of `peak` on a machine of its own. Most steps were not timed 
 | 8a64d5bc: also [shared threads](sharing-threads.md). Its first run was disturbed | 103; 88; 89 | | 44; 15.9; 15.2 |
 | a9629fdd: also [the host's](waiting-for-memory.md) and [the stores'](store-costs.md) changes, and a cheaper generator | 89; 91; 85 | 162; 161; 158 | 12.3; 12.4; 12.7 |
 | 3d2bbbae: also [loops in a row](loops-in-a-row.md), on a slower machine | 87; 78; 86; 83 | 170, disturbed; 182 | 14.1; 13.9; 14.6; 13.8 |
+| f1a88add: the last code, with history and jurisdictions | 80; 87; 96 | 166; 158; 158 | 12.8; 14.0; 15.9 |
 
 **The CPU and the p99 trade against each other.** Two designs were measured: loops with a thread of their own had 105 µs and a median of 4.7 ms, and shared threads have about 80 µs and 6.3 ms. The profile is flat, and two fifths of it are the kernel's.
 Garbage is about 9 kB against a target of 5. With the roles apart at a sixth of the load, a request takes 0.64 of 02eea3b8's CPU against 0.5; [beats would save only 9 to 18%](beside-the-peak.md).
