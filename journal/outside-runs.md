@@ -641,3 +641,30 @@ The script now gives `erase` one address. The new judges were seen to fail:
 | The erasure, by the mistake above | All four checks of 162 |
 
 The README's commands, a restore to a moment and a crash of the owner worked in a fresh clone, and in its release archive outside the checkout. The whiteboard's page was fetched, but not opened in a browser.
+
+**Of about 700 defect scripts, only 19 were run,** two at a time on four of those cores, with the ones about lost data first. All 19 passed:
+
+`deletions/deletion-loses-pending-messages`, `storage/cold-table-shows-rows-as-empty`, `shares/aborted-transfer-leaves-a-second-copy`, `two-old-disks-erase-the-third`, `lost-writes-after-a-move`, `shares/first-write-runs-beside-a-read-in-a-transfer`, `storage/group-forgets-writes-that-a-voter-knows-of`, `suspended-owner-answers-a-stale-read`, `read-of-a-new-name-runs-a-second-copy`, `storage/salvage-deletes-the-last-sound-copy`, `replaced-store-wakes-and-forks-a-shard`, `record/sockets-write-overtakes-an-earlier-one`, `checkpoint-misses-new-key-records`, `newcomer/restore-of-two-objects-restores-only-the-last`, `calls/sum-that-never-existed-is-saved`, `restore-doubles-an-alarms-call`, `two-empty-disks-after-a-farewell-lose-writes`, `restore-forgets-fresh-results`, `record/restored-object-sends-a-null-event`.
+
+### The two long commands
+
+Both ran on 145e5e3b, which differs from the final code, 2655b1ff, only in the archive, the feed, imports and restores of objects. Each had nine cores where the check asks for ten, so `--pin` gave a region two and not three. From their 18th minute on, the whole suite used the same cores at a higher priority, and the load average rose to 150.
+
+**`--seed 1` broke 8, 9, 31 and 45.** Of 2,456,685 requests none was lost, doubled or answered wrongly, and its backup was restored whole. Its first 26 faults had no owed wait over 6.7 s. It was not repeated.
+
+| Promise | What broke it |
+|---|---|
+| 45 | In `region-lost-long:126`, b was not ready 60 s after its restart with an empty disk, and some objects took no write for 101 s |
+| 8 | 275 of 159,894 waits: 238 of up to 21.9 s in `all-killed:128`, 36 of up to 14.3 s just after it, and one of 10.2 s in `region-lost-long:126` |
+| 9 | 34 writes waited up to 14.5 s in `flood:130`, when the recorder was itself 1.9 s late |
+| 31 | Four alarms were up to 27.0 s overdue, after c's return in `region-lost-long:126` |
+
+**45 is a bug of the product, and is open.** The nodes' logs show its cause:
+
+1. b led eight groups, of which a had handed it at least one for being too slow. Then c was killed.
+2. 38 s later, b handed all eight to a, which was nearer their home. A new leader counts a replica's silence from its own election.
+3. So when b was killed, 55 s after c, those groups still had three voters. The two other groups had gone on with two, and let b in within seconds of its start.
+4. The eight waited for c, as they must with three voters. Had c been lost for good, they would have needed `vouch`.
+
+A leader could pass on how long each voter has been silent, or keep its lead while one is. The manual's cut had dropped the sentence that a new leader counts afresh. That is back, and the wait is among the known issues.
+The breaches of 8, 9 and 31 were not traced. We suppose that the suite took their cores, but have not shown it.
