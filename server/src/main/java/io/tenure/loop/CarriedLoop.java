@@ -86,7 +86,7 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
   public final void execute(Runnable task) {
     if (!isClosed) {
       tasks.add(task);
-      offerUnlessTaken();
+      offerForTasks();
     }
   }
 
@@ -236,8 +236,41 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
     } else {
       long endedNanos = next.readClock();
       mayGoFirst = isPassedByCommits && endedNanos - begunNanos < TURN_NANOS / 2;
+      if (polling != null) {
+        hasRest = Knobs.on(0) && polling.isLeisurelyLane();
+        restUntil = polling.nextPollNanos;
+      } else if (isPassedByCommits) {
+        hasRest = Knobs.on(4);
+        restUntil = begunNanos + 400_000;
+      } else {
+        hasRest = Knobs.on(3);
+        restUntil = begunNanos + 600_000;
+      }
       release(endedNanos);
     }
+  }
+
+  private volatile long restUntil;
+  private volatile boolean hasRest;
+
+  private void offerForTasks() {
+    if (isTaken.get()) {
+      return;
+    }
+    long now = nanoTime();
+    long until = restUntil;
+    if (hasRest && until - now > 0 && pool.deadlines.hasBeat(now)) {
+      if (polling != null && until - now > (Knobs.on(6) ? 2_000_000 : 600_000)) {
+        offerUnlessTaken();
+        return;
+      }
+      if (until - dueNanos < 0) {
+        dueNanos = until;
+      }
+      pool.deadlines.add(until);
+      return;
+    }
+    offerUnlessTaken();
   }
 
   private void offerUnlessTaken() {
@@ -287,8 +320,10 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
     // Whoever adds work from here on finds the loop free; what was added before is seen here.
     pool.deadlines.add(due);
     boolean hasInput = polling != null && polling.isAnnounced;
-    if (!tasks.isEmpty() || timers.hasUnadmitted() || hasInput || isClosed) {
+    if (timers.hasUnadmitted() || hasInput || isClosed) {
       offerUnlessTaken();
+    } else if (!tasks.isEmpty()) {
+      if (nowNanos - readySinceNanos > 1_000_000) offerUnlessTaken(); else offerForTasks();
     }
   }
 

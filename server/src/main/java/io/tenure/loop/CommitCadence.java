@@ -32,7 +32,7 @@ public final class CommitCadence {
 
   public void arrived(int operations, int senders, long nowNanos) {
     cadence.arrived(operations, nowNanos);
-    company = Math.max(Cadence.COMPANY, Cadence.COMPANY / 2 + COMPANY_PER_SENDER * senders);
+    company = Knobs.on(1) ? 12 : Math.max(Cadence.COMPANY, Cadence.COMPANY / 2 + COMPANY_PER_SENDER * senders);
   }
 
   public void committed(long tookNanos) {

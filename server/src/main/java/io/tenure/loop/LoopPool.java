@@ -130,7 +130,7 @@ public final class LoopPool {
     if (loop != null) {
       lookIfDue(nowNanos);
       boolean isRare = nowNanos - calledNanos > RARE_NANOS;
-      if (hasWaited(isRare ? RARE_HELP_AFTER_NANOS : HELP_AFTER_NANOS, nowNanos)
+      if (hasWaited(isRare && !Knobs.on(2) ? RARE_HELP_AFTER_NANOS : Knobs.on(2) ? 1_000_000 : HELP_AFTER_NANOS, nowNanos)
           && awake.get() < cores) {
         callHelp(nowNanos);
       }

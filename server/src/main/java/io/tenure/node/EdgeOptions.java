@@ -16,6 +16,7 @@ final class EdgeOptions {
   private Integer threads;
 
   int threads(int cores) {
+    if (Integer.getInteger("klanes") != null) return Integer.getInteger("klanes");
     return threads == null ? Math.min(Math.ceilDiv(cores, 2), MOST_THREADS) : threads;
   }
 
