@@ -237,13 +237,13 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
       long endedNanos = next.readClock();
       mayGoFirst = isPassedByCommits && endedNanos - begunNanos < TURN_NANOS / 2;
       if (polling != null) {
-        hasRest = Knobs.on(0) && polling.isLeisurelyLane();
+        hasRest = false && polling.isLeisurelyLane();
         restUntil = polling.nextPollNanos;
       } else if (isPassedByCommits) {
-        hasRest = Knobs.on(4);
+        hasRest = false;
         restUntil = begunNanos + 400_000;
       } else {
-        hasRest = Knobs.on(3);
+        hasRest = false;
         restUntil = begunNanos + 600_000;
       }
       release(endedNanos);

@@ -64,6 +64,7 @@ public final class LoopPool {
   private volatile Lookout lookout;
 
   private int carriers;
+  private final ThreadLocal<Boolean> leaving = ThreadLocal.withInitial(() -> false);
 
   final Deadlines deadlines = new Deadlines();
 
@@ -120,10 +121,16 @@ public final class LoopPool {
 
   /** For a thread between two turns. Returns null if no loop is ready. */
   CarriedLoop next(long nowNanos) {
+    leaving.set(false);
     if (deadlines.takeIfDue(nowNanos)) {
       for (CarriedLoop loop : loops) {
         loop.offerIfDue(nowNanos);
       }
+    }
+    if (Knobs.on(4) && awake.get() > 2 && !hasWaited(300_000, nowNanos)) {
+      // A third thread leaves as soon as nothing is late.
+      leaving.set(true);
+      return null;
     }
     CarriedLoop loop = hurried.poll();
     loop = loop != null ? loop : ready.poll();
@@ -131,7 +138,8 @@ public final class LoopPool {
       lookIfDue(nowNanos);
       boolean isRare = nowNanos - calledNanos > RARE_NANOS;
       if (hasWaited(isRare && !Knobs.on(2) ? RARE_HELP_AFTER_NANOS : Knobs.on(2) ? 1_000_000 : HELP_AFTER_NANOS, nowNanos)
-          && awake.get() < cores) {
+          && awake.get() < cores
+          && (!Knobs.on(3) || ready.size() > awake.get() || hasWaited(1_600_000, nowNanos))) {
         callHelp(nowNanos);
       }
     }
@@ -162,6 +170,13 @@ public final class LoopPool {
   boolean rest(Carrier carrier) {
     if (loops.length == 0 && end()) {
       return false;
+    }
+    if (Knobs.on(0) && !leaving.get() && deadlines.hasBeat(carrier.passNanos())) {
+      long until = carrier.passNanos() + 60_000;
+      for (long now = carrier.passNanos(); now - until < 0; now = System.nanoTime()) {
+        if (!mayRest() || deadlines.nextNanos() - now <= 0) return true;
+        Thread.onSpinWait();
+      }
     }
     carrier.prepareToRest();
     if (watcher.compareAndSet(null, carrier)) {
@@ -207,7 +222,7 @@ public final class LoopPool {
   }
 
   private boolean mayRest() {
-    return ready.isEmpty() && hurried.isEmpty() && loops.length > 0;
+    return ((ready.isEmpty() && hurried.isEmpty()) || (leaving.get() && awake.get() >= 2)) && loops.length > 0;
   }
 
   private void lookIfDue(long nowNanos) {
