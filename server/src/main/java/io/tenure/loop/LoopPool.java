@@ -137,7 +137,7 @@ public final class LoopPool {
     if (loop != null) {
       lookIfDue(nowNanos);
       boolean isRare = nowNanos - calledNanos > RARE_NANOS;
-      if (hasWaited(isRare && !Knobs.on(2) ? RARE_HELP_AFTER_NANOS : Knobs.on(2) ? 1_000_000 : HELP_AFTER_NANOS, nowNanos)
+      if (hasWaited(isRare && !Knobs.on(0) ? RARE_HELP_AFTER_NANOS : Knobs.on(2) ? 1_000_000 : HELP_AFTER_NANOS, nowNanos)
           && awake.get() < cores
           && (!Knobs.on(3) || ready.size() > awake.get() || hasWaited(1_600_000, nowNanos))) {
         callHelp(nowNanos);
@@ -171,7 +171,7 @@ public final class LoopPool {
     if (loops.length == 0 && end()) {
       return false;
     }
-    if (Knobs.on(0) && !leaving.get() && deadlines.hasBeat(carrier.passNanos())) {
+    if (false && !leaving.get() && deadlines.hasBeat(carrier.passNanos())) {
       long until = carrier.passNanos() + 60_000;
       for (long now = carrier.passNanos(); now - until < 0; now = System.nanoTime()) {
         if (!mayRest() || deadlines.nextNanos() - now <= 0) return true;
