@@ -47,7 +47,7 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
   private Polling polling;
 
   /** Set while the loop waits for a turn, or has one. Whoever sets it offers it to the pool. */
-  private final AtomicBoolean isTaken = new AtomicBoolean();
+  final AtomicBoolean isTaken = new AtomicBoolean();
 
   private final CountDownLatch dropped = new CountDownLatch(1);
 
@@ -86,7 +86,7 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
   public final void execute(Runnable task) {
     if (!isClosed) {
       tasks.add(task);
-      offerForTasks();
+      offerUnlessTaken();
     }
   }
 
@@ -187,6 +187,10 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
     current.getUncaughtExceptionHandler().uncaughtException(current, bug);
   }
 
+  final boolean isHost() {
+    return polling == null && !isPassedByCommits;
+  }
+
   final boolean hasSockets() {
     return polling != null;
   }
@@ -236,41 +240,8 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
     } else {
       long endedNanos = next.readClock();
       mayGoFirst = isPassedByCommits && endedNanos - begunNanos < TURN_NANOS / 2;
-      if (polling != null) {
-        hasRest = false && polling.isLeisurelyLane();
-        restUntil = polling.nextPollNanos;
-      } else if (isPassedByCommits) {
-        hasRest = false;
-        restUntil = begunNanos + 400_000;
-      } else {
-        hasRest = false;
-        restUntil = begunNanos + 600_000;
-      }
       release(endedNanos);
     }
-  }
-
-  private volatile long restUntil;
-  private volatile boolean hasRest;
-
-  private void offerForTasks() {
-    if (isTaken.get()) {
-      return;
-    }
-    long now = nanoTime();
-    long until = restUntil;
-    if (hasRest && until - now > 0 && pool.deadlines.hasBeat(now)) {
-      if (polling != null && until - now > (Knobs.on(6) ? 2_000_000 : 600_000)) {
-        offerUnlessTaken();
-        return;
-      }
-      if (until - dueNanos < 0) {
-        dueNanos = until;
-      }
-      pool.deadlines.add(until);
-      return;
-    }
-    offerUnlessTaken();
   }
 
   private void offerUnlessTaken() {
@@ -320,10 +291,8 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
     // Whoever adds work from here on finds the loop free; what was added before is seen here.
     pool.deadlines.add(due);
     boolean hasInput = polling != null && polling.isAnnounced;
-    if (timers.hasUnadmitted() || hasInput || isClosed) {
+    if (!tasks.isEmpty() || timers.hasUnadmitted() || hasInput || isClosed) {
       offerUnlessTaken();
-    } else if (!tasks.isEmpty()) {
-      if (nowNanos - readySinceNanos > 1_000_000) offerUnlessTaken(); else offerForTasks();
     }
   }
 

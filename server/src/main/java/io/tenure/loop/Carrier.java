@@ -64,6 +64,10 @@ final class Carrier implements Watch.Sleep {
   }
 
   private void giveTurn(CarriedLoop loop) {
+    if (loop == pool.gang) {
+      pool.runGang(this::giveTurn);
+      return;
+    }
     // An earlier reading could be behind those of the loop's last turn, on another thread.
     long begunNanos = readClock();
     // What one loop's task has left behind must not close another's files, or make parking spin.

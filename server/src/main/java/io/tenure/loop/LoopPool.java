@@ -64,7 +64,6 @@ public final class LoopPool {
   private volatile Lookout lookout;
 
   private int carriers;
-  private final ThreadLocal<Boolean> leaving = ThreadLocal.withInitial(() -> false);
 
   final Deadlines deadlines = new Deadlines();
 
@@ -112,6 +111,18 @@ public final class LoopPool {
   /** The loop is ready, and nobody else has it. Any thread may call this. */
   void offer(CarriedLoop loop, long nowNanos) {
     loop.readySinceNanos = nowNanos;
+    if (Knobs.on(0) && loop.isHost()) {
+      hosts.add(loop);
+      if (gang.isTaken.compareAndSet(false, true)) {
+        gang.readySinceNanos = nowNanos;
+        loop = gang;
+      } else {
+        return;
+      }
+    } else if (Knobs.on(3) && gangThread == Thread.currentThread()) {
+      deferred.add(loop);
+      return;
+    }
     (loop.mayGoFirst ? hurried : ready).add(loop);
     // A thread that is coming to rest looks at the queue once it no longer counts as awake.
     if (awake.get() == 0 && !deadlines.isBeatJustAfter(nowNanos)) {
@@ -119,27 +130,43 @@ public final class LoopPool {
     }
   }
 
+  private final Queue<CarriedLoop> hosts = new ConcurrentLinkedQueue<>();
+  final CarriedLoop gang = new CarriedLoop(this);
+  private volatile Thread gangThread;
+  private final java.util.ArrayDeque<CarriedLoop> deferred = new java.util.ArrayDeque<>();
+
+  void runGang(java.util.function.Consumer<CarriedLoop> turn) {
+    gangThread = Thread.currentThread();
+    for (int n = hosts.size(); n > 0; n--) {
+      turn.accept(hosts.poll());
+    }
+    gangThread = null;
+    long now = System.nanoTime();
+    while (!deferred.isEmpty()) {
+      offer(deferred.poll(), now);
+    }
+    gang.isTaken.set(false);
+    if (!hosts.isEmpty() && gang.isTaken.compareAndSet(false, true)) {
+      gang.readySinceNanos = now;
+      ready.add(gang);
+    }
+  }
+
   /** For a thread between two turns. Returns null if no loop is ready. */
   CarriedLoop next(long nowNanos) {
-    leaving.set(false);
     if (deadlines.takeIfDue(nowNanos)) {
       for (CarriedLoop loop : loops) {
         loop.offerIfDue(nowNanos);
       }
-    }
-    if (Knobs.on(4) && awake.get() > 2 && !hasWaited(300_000, nowNanos)) {
-      // A third thread leaves as soon as nothing is late.
-      leaving.set(true);
-      return null;
     }
     CarriedLoop loop = hurried.poll();
     loop = loop != null ? loop : ready.poll();
     if (loop != null) {
       lookIfDue(nowNanos);
       boolean isRare = nowNanos - calledNanos > RARE_NANOS;
-      if (hasWaited(isRare && !Knobs.on(0) ? RARE_HELP_AFTER_NANOS : Knobs.on(2) ? 1_000_000 : HELP_AFTER_NANOS, nowNanos)
+      if (hasWaited(isRare ? RARE_HELP_AFTER_NANOS : Knobs.on(2) ? 1_000_000 : HELP_AFTER_NANOS, nowNanos)
           && awake.get() < cores
-          && (!Knobs.on(3) || ready.size() > awake.get() || hasWaited(1_600_000, nowNanos))) {
+          && (!Knobs.on(4) || ready.size() > awake.get() || hasWaited(1_600_000, nowNanos))) {
         callHelp(nowNanos);
       }
     }
@@ -170,13 +197,6 @@ public final class LoopPool {
   boolean rest(Carrier carrier) {
     if (loops.length == 0 && end()) {
       return false;
-    }
-    if (false && !leaving.get() && deadlines.hasBeat(carrier.passNanos())) {
-      long until = carrier.passNanos() + 60_000;
-      for (long now = carrier.passNanos(); now - until < 0; now = System.nanoTime()) {
-        if (!mayRest() || deadlines.nextNanos() - now <= 0) return true;
-        Thread.onSpinWait();
-      }
     }
     carrier.prepareToRest();
     if (watcher.compareAndSet(null, carrier)) {
@@ -222,7 +242,7 @@ public final class LoopPool {
   }
 
   private boolean mayRest() {
-    return ((ready.isEmpty() && hurried.isEmpty()) || (leaving.get() && awake.get() >= 2)) && loops.length > 0;
+    return ready.isEmpty() && hurried.isEmpty() && loops.length > 0;
   }
 
   private void lookIfDue(long nowNanos) {

@@ -14,7 +14,7 @@ final class Polling {
 
   private PollPace pace;
   private boolean isOnBeat;
-  long nextPollNanos;
+  private long nextPollNanos;
   private Senders senders = Senders.REPLICAS;
 
   /** The watch has spoken, and says no more until it is asked again. Any thread may use it. */
@@ -28,10 +28,6 @@ final class Polling {
   void allowPauses(LongSupplier patienceNanos, int sharers, Senders senders, long nowNanos) {
     pace = new PollPace(patienceNanos, sharers, CpuLoad::current, nowNanos);
     this.senders = senders;
-  }
-
-  boolean isLeisurelyLane() {
-    return isOnBeat && senders == Senders.CLIENTS && pace.isLeisurely();
   }
 
   /** Returns whether it has polled. */

@@ -38,6 +38,7 @@ final class HostOptions {
 
   int threads(int cores, boolean isOnlyRole) {
     long byCores = cores * 3L / (isOnlyRole ? 4 : 8);
+    if (Boolean.getBoolean("kdiff") && System.getProperty("sun.java.command").contains("a-node-1")) return 1;
     if (Integer.getInteger("khosts") != null) return Integer.getInteger("khosts");
     return threads == null ? Math.clamp(Math.min(byCores, HEAP_BYTES >> 30), 1, 16) : threads;
   }
