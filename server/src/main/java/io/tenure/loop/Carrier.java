@@ -19,6 +19,7 @@ final class Carrier implements Watch.Sleep {
   private volatile Watch bed;
 
   private Worker worker;
+  private CarriedLoop lastPlain;
   private long clockNanos;
   private boolean isClockStale;
   private long deadlineNanos;
@@ -52,9 +53,10 @@ final class Carrier implements Watch.Sleep {
     working.startAt(worker, readClock());
     try {
       do {
-        for (CarriedLoop loop = pool.next(readClock()); loop != null; ) {
+        for (CarriedLoop loop = pool.next(readClock(), null); loop != null; ) {
           giveTurn(loop);
-          loop = pool.next(clockNanos);
+          lastPlain = loop.mayGoFirst ? lastPlain : loop;
+          loop = pool.next(clockNanos, lastPlain);
         }
       } while (pool.rest(this));
       working.stop();

@@ -119,7 +119,7 @@ public final class LoopPool {
       } else {
         return;
       }
-    } else if (Knobs.on(3) && gangThread == Thread.currentThread()) {
+    } else if (false && gangThread == Thread.currentThread()) {
       deferred.add(loop);
       return;
     }
@@ -153,13 +153,21 @@ public final class LoopPool {
   }
 
   /** For a thread between two turns. Returns null if no loop is ready. */
-  CarriedLoop next(long nowNanos) {
+  CarriedLoop next(long nowNanos, CarriedLoop last) {
     if (deadlines.takeIfDue(nowNanos)) {
       for (CarriedLoop loop : loops) {
         loop.offerIfDue(nowNanos);
       }
     }
     CarriedLoop loop = hurried.poll();
+    if (loop == null && Knobs.on(3) && last != null && !hasWaited(ready.peek(), 700_000, nowNanos)) {
+      for (CarriedLoop it : ready) {
+        if (it != last && it.hasSockets() == last.hasSockets() && ready.remove(it)) {
+          loop = it;
+          break;
+        }
+      }
+    }
     loop = loop != null ? loop : ready.poll();
     if (loop != null) {
       lookIfDue(nowNanos);
