@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A block of free ports. They lie below the ephemeral range, so that no outgoing connection takes
@@ -14,6 +15,14 @@ public final class Ports implements AutoCloseable {
   private static final int EPHEMERAL = 32_768;
   private static final int BLOCK = 50;
 
+  /**
+   * A cluster that is started again on other ports still calls its old ones, and would keep a new
+   * cluster there from being founded. So the search begins at each of this many blocks in turn.
+   */
+  private static final int BLOCKS_IN_TURN = 60;
+
+  private static final AtomicInteger NEXT_BLOCK = new AtomicInteger();
+
   private final ServerSocket guard;
 
   private Ports(ServerSocket guard) {
@@ -22,7 +31,8 @@ public final class Ports implements AutoCloseable {
 
   /** Enough for a {@code dev} cluster of 24 nodes. */
   public static Ports reserve() {
-    for (int first = LOWEST; first + BLOCK <= EPHEMERAL; first += BLOCK) {
+    int start = LOWEST + BLOCK * (NEXT_BLOCK.getAndIncrement() % BLOCKS_IN_TURN);
+    for (int first = start; first + BLOCK <= EPHEMERAL; first += BLOCK) {
       Optional<Ports> guarded = listen(first + BLOCK - 1).map(Ports::new);
       if (guarded.isPresent() && guarded.get().areFree()) {
         return guarded.get();

@@ -18,7 +18,7 @@ final class S3Server implements AutoCloseable {
   static final String SECRET = "a-secret-for-tests";
 
   private final Ports ports = Ports.reserve();
-  private final Path folder = Clusters.emptyFolder("backup-s3");
+  private final Path folder = Clusters.emptyFolder("backup-s3-" + ports.first());
   private final Program server;
 
   S3Server() throws IOException {
