@@ -42,7 +42,9 @@ No running cluster lost an acknowledged write. These are left:
 
 ## The last check
 
-[The runs of the check from outside](outside-runs.md) are all recorded.
+[Every run of the check from outside](outside-runs.md) is recorded. **None lost a write, applied one twice or gave a wrong answer, but the limits on time are not all kept.** `--faults known` kept every promise at 3d2bbbae. The crossed command broke the 10 s by 0.6 s on quiet cores, and had four late alarms. The later runs shared their cores with the suite.
+
+**`--seed 1` found an open bug.** A new leader counts afresh the 45 s after which a group goes on without a silent voter. Eight groups thus still had three voters when a second store came back empty, and were down for 101 s. Look there first. Torture's storm was not run at the end.
 
 Only 19 of about 700 defect scripts were run at the end, and all of those passed. [Their baseline](defect-scripts.md#a-baseline-of-02eea3b8) is two fifths done. The README works on a fresh clone, and so does the release archive outside the checkout.
 
@@ -85,7 +87,7 @@ Garbage is about 9 kB against a target of 5. With the roles apart at a sixth of 
 
 Atomic calls and large values are hardly faster than in 02eea3b8. 5ad0f8647 made the former a fifth faster, and is reverted, since it ran into [an open bug](bugs/call-between-busy-objects-times-out.md). A cold cluster with 3,000 writes a second last had a p99 of 5.7 to 7.9 ms, against a limit of 4.
 
-Not measured on a quiet machine: ten minutes of `peak` in full, `peak-changing`, one hot counter, and 817b123.
+`peak` in full was held for eight minutes, and not ten. Whether its unapplied log and its merges stay level was not recorded. There is no comparison with 817b123.
 
 ## Failover
 
@@ -118,4 +120,4 @@ The server is [18 modules](modules.md), and the manual has a little over half of
 - `api.spi` is still in `api`. `TurnRunner`, `CallingTurn`, `Turn` and `Socket` are not split, and splitting `store.shard` made over 500 declarations public.
 - The record harness lies in `checks/outside` now, but keeps its own judge. The older code has grown, and not shrunk.
 - Planted bugs are still edits of source text, and `DeployStorm` has not got its power to find `MOVE_WITHOUT_MARK` back.
-- [The suite](test-suite.md#stages) has not passed three times in a row.
+- [The suite](test-suite.md#stages) has not passed three times in a row, and took 20 to 23 minutes beside other work. Its last whole run, on 2655b1ff, failed four system tests for two faults of their harness: three classes shared one bucket's folder, and a restarted cluster called the ports that a new one had just taken. After those were mended, only some classes ran again.
