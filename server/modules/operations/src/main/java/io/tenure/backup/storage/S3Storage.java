@@ -266,7 +266,8 @@ public final class S3Storage implements BackupStorage {
       if (found.size() >= most || !Boolean.TRUE.equals(page.isTruncated())) {
         return found;
       }
-      request.continuationToken(page.nextContinuationToken());
+      // Some stores refuse a request that has both.
+      request.startAfter(null).continuationToken(page.nextContinuationToken());
     }
   }
 
