@@ -120,4 +120,4 @@ The server is [18 modules](modules.md), and the manual has a little over half of
 - `api.spi` is still in `api`. `TurnRunner`, `CallingTurn`, `Turn` and `Socket` are not split, and splitting `store.shard` made over 500 declarations public.
 - The record harness lies in `checks/outside` now, but keeps its own judge. The older code has grown, and not shrunk.
 - Planted bugs are still edits of source text, and `DeployStorm` has not got its power to find `MOVE_WITHOUT_MARK` back.
-- [The suite](test-suite.md#stages) has not passed three times in a row, and took 20 to 23 minutes beside other work. Its last whole run, on 2655b1ff, failed four system tests for two faults of their harness: three classes shared one bucket's folder, and a restarted cluster called the ports that a new one had just taken. After those were mended, only some classes ran again.
+- [The suite](test-suite.md#stages) has not passed three times in a row, and took 20 to 23 minutes beside other work. **Its last whole run, on 2655b1ff, failed four system tests.** Three met a real bug: a listing sent S3Proxy both a token and a start, which it refuses. The fourth was probably called by a restarted cluster whose old ports it had taken, so tests now take their ports in turn. Those classes passed afterwards, but the whole suite did not run again.
