@@ -668,3 +668,12 @@ Both ran on 145e5e3b, which differs from the final code, 2655b1ff, only in the a
 
 A leader could pass on how long each voter has been silent, or keep its lead while one is. The manual's cut had dropped the sentence that a new leader counts afresh. That is back, and the wait is among the known issues.
 The breaches of 8, 9 and 31 were not traced. We suppose that the suite took their cores, but have not shown it.
+
+### The final code, 2655b1ff
+
+These ran side by side. The suite used their cores too, at a higher priority, for their first three to six minutes.
+
+| Options | Cores | Requests | Verdict |
+|---|--:|--:|---|
+| `--pin --cores 2 --rate 1200 --faults known` | 10 | 824,500 | Kept. The longest owed wait was 9.6 s in `fill:101`, beside the suite, and otherwise 5.7 s |
+| `--rate 60 --objects 300 --further --faults history:101` | 3 | 136,752 | Nothing was lost, doubled or answered wrongly, and 101, 150 to 152 and 162 were kept. **8, 11 and 31 broke:** 1,737 waits of up to 29.5 s, 27 late alarms, and a node that was not ready 150 s after a start, for lack of a tenancy on one shard. The recorder was itself 3.9 s late. The causes were not traced |
