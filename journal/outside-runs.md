@@ -669,6 +669,15 @@ Both ran on 145e5e3b, which differs from the final code, 2655b1ff, only in the a
 A leader could pass on how long each voter has been silent, or keep its lead while one is. The manual's cut had dropped the sentence that a new leader counts afresh. That is back, and the wait is among the known issues.
 The breaches of 8, 9 and 31 were not traced. We suppose that the suite took their cores, but have not shown it.
 
+**`--seed 2 --layout apart --secure --key-window 40` broke 8, 11, 17 and 31.** Of 2,986,724 requests none was lost, doubled or answered wrongly, and its backup was restored whole. It took 51 minutes, with four or five JVMs on each region's two cores. Nothing was traced or repeated.
+
+| Promise | Before the suite began | Afterwards, with the recorder up to 9.1 s late |
+|---|---|---|
+| 8 | 360 waits over 10 s: 350 of up to 27.2 s in `rolling:210`, and ten of up to 12.9 s in `move-from-frozen:200`, `mix:204` and `cut-then-kill:207`. The recorder was at most 0.5 s late, so **the suite does not explain these** | 3,287, of up to 85.8 s in `region-lost-long:219` |
+
+Three times a store was not ready 150 s after its start, since it was still applying its log (11). No node ended, and all were ready before the next fault. 2,832 answers took over 16 s (17), and 80 alarms were up to 20.3 s late (31).
+No wait was owed in the seven faults from `slow-flood:221` to `flood:227`, probably because the recorder had given up on such a store's readiness. So this run says nothing about 8 and 9 there.
+
 ### The final code, 2655b1ff
 
 These ran side by side. The suite used their cores too, at a higher priority, for their first three to six minutes.
@@ -676,4 +685,4 @@ These ran side by side. The suite used their cores too, at a higher priority, fo
 | Options | Cores | Requests | Verdict |
 |---|--:|--:|---|
 | `--pin --cores 2 --rate 1200 --faults known` | 10 | 824,500 | Kept. The longest owed wait was 9.6 s in `fill:101`, beside the suite, and otherwise 5.7 s |
-| `--rate 60 --objects 300 --further --faults history:101` | 3 | 136,752 | Nothing was lost, doubled or answered wrongly, and 101, 150 to 152 and 162 were kept. **8, 11 and 31 broke:** 1,737 waits of up to 29.5 s, 27 late alarms, and a node that was not ready 150 s after a start, for lack of a tenancy on one shard. The recorder was itself 3.9 s late. The causes were not traced |
+| `--rate 60 --objects 300 --further --faults history:101` | 3 | 136,752 | Nothing was lost, doubled or answered wrongly, and 101, 150 to 152 and 162 were kept. **8, 11 and 31 broke:** 1,737 waits of up to 29.5 s, 27 late alarms, and a node that was not ready 150 s after all had restarted, for lack of a tenancy on one shard. It turned ready later. The recorder was itself 3.9 s late. The causes were not traced |
