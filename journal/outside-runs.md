@@ -680,9 +680,13 @@ No wait was owed in the seven faults from `slow-flood:221` to `flood:227`, proba
 
 ### The final code, 2655b1ff
 
-These ran side by side. The suite used their cores too, at a higher priority, for their first three to six minutes.
+These ran side by side. The suite used the same cores, at a higher priority, until 243 s into the crossed run, which began three minutes before the first two.
 
 | Options | Cores | Requests | Verdict |
 |---|--:|--:|---|
 | `--pin --cores 2 --rate 1200 --faults known` | 10 | 824,500 | Kept. The longest owed wait was 9.6 s in `fill:101`, beside the suite, and otherwise 5.7 s |
 | `--rate 60 --objects 300 --further --faults history:101` | 3 | 136,752 | Nothing was lost, doubled or answered wrongly, and 101, 150 to 152 and 162 were kept. **8, 11 and 31 broke:** 1,737 waits of up to 29.5 s, 27 late alarms, and a node that was not ready 150 s after all had restarted, for lack of a tenancy on one shard. It turned ready later. The recorder was itself 3.9 s late. The causes were not traced |
+| `--pin --cores 2 --seed 3 --layout crossed --rate 200 --objects 600` | 10 | 577,272 | Nothing was lost, doubled or answered wrongly, through 35 deploys and a restore. **8 and 31 broke:** 1,871 waits of up to 29.7 s in `shrink:304`, which began at 325 s, and 33 alarms were up to 24.1 s late. Eleven waits reached 15.9 s in `all-killed:302`. Six of up to 11.9 s came in the last three faults, long after the suite. The causes were not traced |
+| `./tenure torture storm`, after the suite | 9 | | Kept. All of the lost host's 30,000 objects took writes again within 3.9 s, and none failed |
+
+So of the four commands, only `known` kept every promise. No run lost or doubled a write, or gave a wrong answer. The two long commands have not run on the final code, nor on ten quiet cores. The other further runs, the layouts with sites and the run with operators were not made.
