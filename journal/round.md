@@ -42,7 +42,7 @@ No running cluster lost an acknowledged write. These are left:
 
 ## The last check
 
-[Every run of the check from outside](outside-runs.md) is recorded. **None lost a write, applied one twice or gave a wrong answer, but the limits on time are not all kept.** `--faults known` kept every promise at 3d2bbbae and at 2655b1ff. The crossed command broke the 10 s by 0.6 s on quiet cores, and had late alarms. On the last code it had a wait of 29.7 s beside the suite, and of 11.9 s after it. Torture's storm kept its promises. The two long commands had waits of 22 and 27 s, with two cores a region and partly beside the suite. In two runs a node did not turn ready in time, which was not traced.
+[Every run of the check from outside](outside-runs.md) is recorded. **None lost a write, applied one twice or gave a wrong answer, but the limits on time are not all kept.** `--faults known` kept every promise at 3d2bbbae and at 2655b1ff. The crossed command broke the 10 s by 0.6 s on quiet cores, and had late alarms. On the last code it had a wait of 29.7 s in `shrink:304`, when the suite had already ended. Torture's storm kept its promises. The two long commands had waits of 27 s before the suite began and of 86 s beside it, with two cores a region. In two runs a node did not turn ready in time, which was not traced.
 
 **`--seed 1` found an open bug.** A new leader counts afresh the 45 s after which a group goes on without a silent voter. Eight groups thus still had three voters when a second store came back empty, and were down for 101 s. Look there first.
 
