@@ -26,8 +26,11 @@ public final class Formats {
   /** A cluster reaches it only by stopping all its nodes. See docs/upgrading.md. */
   public static final int OLDEST_SERVED = 5;
 
+  /** A cluster of the format before it reaches it node by node, without a stop. */
+  public static final int SIXTH = 6;
+
   /** The highest that this build supports. It is computed, so that no class inlines it. */
-  public static final int NEWEST = List.of(OLDEST_SERVED).getLast();
+  public static final int NEWEST = List.of(OLDEST_SERVED, SIXTH).getLast();
 
   private Formats() {}
 
