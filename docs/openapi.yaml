@@ -495,9 +495,14 @@ paths:
         "200": {description: The shard has none of these shares now.}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/erasures:
+    get:
+      summary: Say whether the cluster can erase
+      responses:
+        "200": {description: It can. During an upgrade the answer is 409.}
+        default: {$ref: "#/components/responses/Problem"}
     post:
       summary: Delete objects for good, and order the purge of all that is left of them
-      description: It is safe to repeat. After an error, some of the objects may be deleted.
+      description: With an id it is safe to repeat. Without one, each request is a new erasure, and takes what was written since the last. After an error, some of the objects may be deleted.
       requestBody:
         content:
           application/json:
@@ -506,17 +511,22 @@ paths:
               required: [objects]
               properties:
                 objects: {type: array, minItems: 1, maxItems: 200, items: {type: string}, description: Each as TYPE/NAME.}
+                id: {type: string, description: "Requests with the same id erase an object once, and a repeat says how far that has got. An object remembers its last 256 ids."}
+                waitForWork: {type: boolean, default: false, description: "An object with work under way is not deleted yet. Only its raw sockets are closed."}
       responses:
         "200":
-          description: The objects are deleted.
+          description: "The objects are deleted, unless they are postponed."
           content:
             application/json:
               schema:
                 type: object
                 properties:
-                  round: {type: integer, description: The round of their purge.}
+                  round: {type: integer, description: "The round of their purge, or 0 if all are postponed."}
                   empty: {type: array, items: {type: string}, description: "Those that had no state: they are misspelt, or were deleted before."}
-                  unfinished: {type: array, items: {type: string}, description: "Those that keep messages, effects, calls or raw sockets that are under way."}
+                  postponed: {type: array, items: {type: string}, description: "With waitForWork: those that have messages, effects, calls or raw sockets under way."}
+                  unfinished: {type: array, items: {type: string}, description: "Those that were deleted with such work under way, or are in one of the next two lists. Repeat the request once the work has ended."}
+                  partlyDone: {type: array, items: {type: string}, description: "Those with too many senders' rows for one request. Repeat it at once."}
+                  writtenSince: {type: array, items: {type: string}, description: "Those that were deleted with work under way, and that this work or a client has written since. Only a new erasure takes that."}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/erasures/{round}:
     parameters:

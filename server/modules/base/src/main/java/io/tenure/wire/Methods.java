@@ -8,9 +8,9 @@ public final class Methods {
   public static final String DELETE = "delete()";
 
   /**
-   * The same, and also drops its dead letters and its reasons for refusing messages and sockets,
-   * and bars the restore of any earlier state. The result counts its erasures, and says whether it
-   * had no state, and whether it still has unfinished work with other objects, whose records stay.
+   * Serves an {@link EraseRequest}, and its result is an {@link Erased}. It deletes the object with
+   * its dead letters, its kept answers and its reasons for refusing messages and sockets, and bars
+   * the restore of any earlier state.
    */
   public static final String ERASE = "erase()";
 

@@ -78,6 +78,9 @@ public final class StateKeys {
   /** The keys of the steps that unfinished effects have saved start so. */
   public static final ByteString EFFECT_STEPS = ByteString.copyFrom(new byte[] {(byte) 0xfd, 8});
 
+  /** Its value is an {@link ErasureRecord}. */
+  public static final ByteString ERASURE_RECORD = ByteString.copyFrom(new byte[] {(byte) 0xfd, 75});
+
   /** Its value counts the closes of sockets. Every key after it is that of a recent close. */
   public static final ByteString CLOSED_SOCKETS = ByteString.copyFrom(new byte[] {(byte) 0xfe});
 

@@ -5,6 +5,7 @@ import io.opentelemetry.api.trace.Span;
 import io.tenure.telemetry.Tracing;
 import io.tenure.wire.CallBody;
 import io.tenure.wire.CallerInfo;
+import io.tenure.wire.EraseRequest;
 import io.tenure.wire.Methods;
 import java.util.List;
 
@@ -115,8 +116,8 @@ public record Invocation(
     return new Invocation(object, Methods.DELETE, ByteString.EMPTY, false, key, "", false);
   }
 
-  public static Invocation erase(String object) {
-    return new Invocation(object, Methods.ERASE, ByteString.EMPTY, false, "", "", false);
+  public static Invocation erase(String object, EraseRequest request) {
+    return new Invocation(object, Methods.ERASE, request.toByteString(), false, "", "", false);
   }
 
   /** An operator's end to the object's quarantine. The key may be empty. */

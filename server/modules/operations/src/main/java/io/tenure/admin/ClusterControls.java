@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -53,6 +54,9 @@ public interface ClusterControls {
    * done, or nothing if the coordinator has not taken them in time.
    */
   CompletableFuture<OptionalLong> purge(Map<String, Long> erasuresByObject);
+
+  /** The format of this node's copy of the map. It is empty while the node cannot serve. */
+  OptionalInt format();
 
   /** Empty if no coordinator answers. */
   CompletableFuture<Optional<ErasureStatus>> erasure(long round);

@@ -34,6 +34,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -191,6 +192,12 @@ public final class Envoy implements ClusterControls, Receiver {
     return ask(Question.newBuilder().setWish(Wish.newBuilder().setPurge(purge)))
         .thenApply(
             answer -> answer.stream().mapToLong(it -> it.getWish().getPurgeRound()).findFirst());
+  }
+
+  @Override
+  public OptionalInt format() {
+    Layout layout = context.layout();
+    return layout.canServe() ? OptionalInt.of(layout.map().getFormat()) : OptionalInt.empty();
   }
 
   @Override

@@ -148,6 +148,56 @@ class ErasureTest {
   }
 
   @Test
+  void theNameIsWrittenAfterTheDeletion_neitherThatCommandNorItsRerunTakesTheWrite() {
+    start();
+    edge().insist(with(GONE, bob, "admit"));
+    edge().insist(with(GONE, bob, "consult"));
+    edge().insist(with(GONE, bob, "consult"));
+
+    Program erasing = operator.begin("erase", "patient/bob");
+    Patience.await("the deletion").until(() -> erasing.output().contains("Deleted 1 object"));
+    assertThat(nameOf(bob)).isEmpty();
+    edge().insist(with(KEPT, bob, "admit"));
+    String output = Operator.finish(erasing, 0);
+    assertThat(nameOf(bob)).isEqualTo(KEPT);
+    assertThat(TextSearch.filesWith(GONE, List.of(cluster.folder()))).isEmpty();
+
+    String id = output.split("--id ", -1)[1].split("\\.", -1)[0];
+    assertThat(operator.run(0, "erase", "patient/bob", "--id=" + id)).contains("Deleted 1 object");
+    assertThat(nameOf(bob)).isEqualTo(KEPT);
+    operator.run(0, "erase", "patient/bob", "--no-wait");
+    assertThat(nameOf(bob)).isEmpty();
+  }
+
+  @Test
+  void workIsUnderWayAtTheDeletion_aRepeatFinishesOnlyAnObjectThatIsStillBlank() {
+    start();
+    List<Name> both = List.of(ann, bob);
+    both.forEach(it -> edge().insist(with(GONE, it, "admit")));
+    both.forEach(it -> edge().insist(with(GONE, it, "consult")));
+    Call erase =
+        Call.of("POST", "/v1/admin/erasures")
+            .withBody(
+                "{\"id\": \"one\", \"objects\": [\"patient/%s\", \"patient/bob\"]}"
+                    .formatted(ann.name()));
+    edge().insist(with("", ann, "consult"));
+    edge().insist(with("", bob, "consult"));
+    assertThat(edge().insist(erase).value().get("unfinished")).hasSize(2);
+    edge().insist(with(KEPT, bob, "admit"));
+
+    Patience.await("the end of the messages")
+        .until(() -> edge().insist(erase).value().get("unfinished").size() == 1);
+
+    assertJson(edge().insist(erase).value().get("writtenSince"), "[\"patient/bob\"]");
+    assertThat(edge().insist(erase).value().get("empty")).isEmpty();
+    assertThat(nameOf(bob)).isEqualTo(KEPT);
+  }
+
+  private String nameOf(Name patient) {
+    return edge().insist(patient.get("whoIsIt")).value().asString();
+  }
+
+  @Test
   void withScrubbingOff_theSearchFindsTheErasedText() {
     start();
     operator.plant(PlantedBug.NOT_SCRUBBED, cluster);

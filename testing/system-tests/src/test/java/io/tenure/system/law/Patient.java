@@ -45,6 +45,15 @@ public final class Patient extends DurableObject {
     throw new Rejected("no room for " + text);
   }
 
+  /** The message stays under way for some seconds. */
+  public void consult(String text) {
+    object(Patient.class, "specialist").send(Patient::ponder, text);
+  }
+
+  public void ponder(String text) throws InterruptedException {
+    Thread.sleep(3_000);
+  }
+
   public void dismiss(String text) {
     closeSocket("no-such-socket", "discharged", text);
   }

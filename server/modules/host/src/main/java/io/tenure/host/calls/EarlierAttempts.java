@@ -73,6 +73,18 @@ public final class EarlierAttempts {
         .map(it -> StoredAnswers.answerIn(it.getHook().getAnswer()));
   }
 
+  /**
+   * Whether a log that outlives a deletion quotes an answer, as only those of 0af4bc01 do. All
+   * others have only hashes and times.
+   */
+  public static boolean haveLoggedAnswers(TurnState state) {
+    ByteString from = ByteString.copyFrom(new byte[] {StateKeys.CALL_LOG});
+    ByteString to = ByteString.copyFrom(new byte[] {StateKeys.CALL_LOG + 1});
+    return state.range(from, to, Integer.MAX_VALUE, /* downwards= */ false).stream()
+        .flatMap(row -> parse(CallLog.parser(), row.getValue()).stream())
+        .anyMatch(log -> log.getAnsweredCount() > 0);
+  }
+
   /** The caller will not repeat its call under this key. */
   static void release(String key, TurnState state) {
     if (state.get(rowOf(StateKeys.CALL_LOG, key)) != null) {

@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
  * f4 key "." n  KeyRecord with only the next piece of a large result, for n from 1
  * </pre>
  *
- * <p>Like the rows of an outbox, these outlive the object's deletion.
+ * <p>Like the rows of an outbox, these outlive the object's deletion, but not its erasure.
  */
 public final class KeptAnswers {
   private static final ByteString PREFIX = ByteString.copyFrom(new byte[] {StateKeys.KEPT_ANSWER});
@@ -113,6 +113,11 @@ public final class KeptAnswers {
               });
       return Reply.newBuilder().setStatus(Status.OK);
     };
+  }
+
+  /** For an erasure, which also withdraws the keys' own results. A repeat finds its key expired. */
+  public static void withdrawAll(TurnState turn) {
+    turn.clear(PREFIX, ByteString.copyFrom(new byte[] {StateKeys.KEPT_ANSWER + 1}));
   }
 
   private static KeyRecord read(TurnState state, String name) {

@@ -1,6 +1,7 @@
 package io.tenure.host.object;
 
 import com.google.protobuf.ByteString;
+import io.tenure.host.calls.EarlierAttempts;
 import io.tenure.runtime.TurnState;
 import io.tenure.wire.StateKeys;
 import java.util.List;
@@ -13,9 +14,7 @@ final class UnfinishedWork {
   private static final List<ByteString> PREFIXES =
       List.of(
           of(StateKeys.OUTBOX_ITEM),
-          of(StateKeys.KEPT_ANSWER),
           of(StateKeys.UNFINISHED_TURN),
-          of(StateKeys.CALL_LOG),
           StateKeys.SAVED_PRESENCE,
           StateKeys.RAW_SOCKET,
           StateKeys.RAW_ATTACHMENT,
@@ -26,7 +25,8 @@ final class UnfinishedWork {
   /** It may throw {@link TurnState.NotLoaded}. */
   static boolean isIn(TurnState state) {
     return PREFIXES.stream()
-        .anyMatch(it -> !state.range(it, endOf(it), 1, /* downwards= */ false).isEmpty());
+            .anyMatch(it -> !state.range(it, endOf(it), 1, /* downwards= */ false).isEmpty())
+        || EarlierAttempts.haveLoggedAnswers(state);
   }
 
   private static ByteString endOf(ByteString prefix) {

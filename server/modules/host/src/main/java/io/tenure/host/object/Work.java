@@ -1,11 +1,11 @@
 package io.tenure.host.object;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.cluster.Context;
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.alarms.StepAlarms;
 import io.tenure.host.idempotency.UsualSpelling;
-import io.tenure.host.outbox.DeadLetterRows;
 import io.tenure.host.outbox.DeadLetterWork;
 import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.host.outbox.OutboxDispatcher;
@@ -24,7 +24,8 @@ import io.tenure.runtime.Outcome;
 import io.tenure.runtime.SqlEngine;
 import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.wire.Call;
-import io.tenure.wire.KeyRange;
+import io.tenure.wire.EraseRequest;
+import io.tenure.wire.Erased;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Methods;
 import io.tenure.wire.Reply;
@@ -343,23 +344,15 @@ public sealed interface Work {
   record Erase() implements Work {
     @Override
     public Start prepare(Request request, Activation activation, Turn turn) {
-      KeyRange state = Turn.DELETABLE_KEYS;
-      boolean isEmpty =
-          turn.range(state.getFrom(), state.getTo(), 1, /* downwards= */ false).isEmpty();
-      boolean isFinished = !UnfinishedWork.isIn(turn);
-      var _ = new Delete().prepare(request, activation, turn);
-      new DeadLetterRows(turn).removeAll();
-      ClosedSockets.forgetAll(turn);
-      isFinished &= IncomingMessage.tryToForgetReasonsOfFailures(turn);
-      String result =
-          "{\"erasures\":"
-              + new RestoreRows(turn).noteErasure()
-              + ",\"empty\":"
-              + isEmpty
-              + ",\"unfinished\":"
-              + !isFinished
-              + "}";
-      return new Start.End(new Outcome.Returned(ByteString.copyFromUtf8(result)));
+      EraseRequest asked;
+      try {
+        asked = EraseRequest.parseFrom(request.call.getArguments());
+      } catch (InvalidProtocolBufferException _) {
+        return Start.answer(Replies.error(Status.BAD_REQUEST, "this is not a request to erase"));
+      }
+      Erased erased =
+          new Erasure(turn, () -> new Delete().prepare(request, activation, turn)).serve(asked);
+      return new Start.End(new Outcome.Returned(ByteString.copyFromUtf8(erased.toJson())));
     }
   }
 

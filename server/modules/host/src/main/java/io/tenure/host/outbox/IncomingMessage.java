@@ -91,11 +91,11 @@ public final class IncomingMessage {
   }
 
   /**
-   * For an erasure. Each failure stays one, and says no more than this. Returns false if the object
-   * has had too many senders for one turn.
+   * For an erasure. Each failure stays one, and says no more than this. Returns the key from which
+   * another turn has to go on, which is empty after the last sender.
    */
-  public static boolean tryToForgetReasonsOfFailures(Turn turn) {
-    var rows = new OutboxRows(turn).received(MOST_SENDERS_TO_ERASE + 1);
+  public static ByteString forgetReasonsOfFailures(Turn turn, ByteString from) {
+    var rows = new OutboxRows(turn).received(from, MOST_SENDERS_TO_ERASE + 1);
     for (Map.Entry<ByteString, ByteString> row : rows) {
       ChannelPosition stored = OutboxRows.parse(ChannelPosition.parser(), row.getValue());
       ChannelPosition bare = new RecordedFailures(stored).withoutReasons();
@@ -103,7 +103,7 @@ public final class IncomingMessage {
         turn.put(row.getKey(), bare.toByteString());
       }
     }
-    return rows.size() <= MOST_SENDERS_TO_ERASE;
+    return rows.size() <= MOST_SENDERS_TO_ERASE ? ByteString.EMPTY : rows.getLast().getKey();
   }
 
   public OutboxAllowance outboxAllowance() {

@@ -140,10 +140,9 @@ public record OutboxRows(TurnState state) {
     state.put(keyOfReceivedFrom(sender), position.toByteString());
   }
 
-  /** The rows of the first senders that have had a message's turn. */
-  public List<Map.Entry<ByteString, ByteString>> received(int limit) {
-    return state.range(
-        key(RECEIVED, ""), key((byte) (RECEIVED + 1), ""), limit, /* downwards= */ false);
+  /** The rows of the senders that have had a message's turn, from this key on. */
+  public List<Map.Entry<ByteString, ByteString>> received(ByteString from, int limit) {
+    return state.range(from, key((byte) (RECEIVED + 1), ""), limit, /* downwards= */ false);
   }
 
   public static ByteString keyOfReceivedFrom(String sender) {

@@ -150,8 +150,9 @@ final class Routes {
     }
     if (EraseRoute.has(path)) {
       var route = new EraseRoute(cluster(), client);
-      allow(request, EraseRoute.erases(path) ? POST : GET);
-      (EraseRoute.erases(path) ? route.erase(edge(), bodyOf(request)) : route.status(path))
+      boolean erases = EraseRoute.erases(path) && !request.method().equals(GET);
+      allow(request, erases ? POST : GET);
+      (erases ? route.erase(edge(), bodyOf(request)) : route.status(path))
           .thenAcceptAsync(client::respond, loop);
       return;
     }

@@ -1,0 +1,30 @@
+package io.tenure.wire;
+
+/**
+ * The result of {@link Methods#ERASE}.
+ *
+ * @param erasures how often the object has been erased. A purge takes what came before that
+ * @param hadNoState it had none when this command erased it
+ */
+public record Erased(Stage stage, long erasures, boolean hadNoState) {
+  /** How far one command has got with one object. */
+  public enum Stage {
+    /** It has work under way, and was to be left alone in that case. */
+    POSTPONED,
+    /** It is deleted, but has had messages from more objects than one turn can look at. */
+    PARTLY_DONE,
+    /** It is deleted, but work that was under way then has not ended. */
+    UNFINISHED,
+    /** Work was under way when it was deleted, and that work or a client has written since. */
+    WRITTEN_SINCE,
+    DONE
+  }
+
+  /**
+   * An edge of format 5 reads the members {@code erasures}, {@code empty} and {@code unfinished}.
+   */
+  public String toJson() {
+    return "{\"stage\":\"%s\",\"erasures\":%s,\"empty\":%s,\"unfinished\":%s}"
+        .formatted(stage, erasures, hadNoState, stage != Stage.DONE);
+  }
+}
