@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
  * recording are one turn, so no two versions can both be accepted without having been compared.
  */
 final class RecordedShapes {
-  private static final ByteString ROW = ByteString.copyFromUtf8("~shapes");
+  static final ByteString ROW = ByteString.copyFromUtf8("~shapes");
 
   /** A host shortens a refusal that is much longer. */
   private static final int MOST_NAMED = 2;

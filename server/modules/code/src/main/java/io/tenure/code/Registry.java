@@ -33,6 +33,9 @@ import java.util.stream.IntStream;
  * bundle never changes. It also keeps the {@link RecordedShapes}.
  */
 public final class Registry implements ObjectType {
+  /** The key of the row that has the {@link RecordedShapes}. */
+  public static final ByteString SHAPES = RecordedShapes.ROW;
+
   private static final Set<String> READS =
       Set.of(RegistryCalls.CURRENT, RegistryCalls.PIECE, RegistryCalls.CONFIRMED);
   private static final Set<String> METHODS =

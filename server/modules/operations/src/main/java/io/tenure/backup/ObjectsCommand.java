@@ -86,7 +86,7 @@ final class ObjectsCommand {
       mistake = "Name the object as TYPE/NAME.";
     } else if (type != null && (!hasMoment || !objects.isEmpty() || list != null)) {
       mistake = "--type needs --at, and goes neither with --object nor with --objects-from.";
-    } else if (type != null && !type.matches("[^/.][^/]*")) {
+    } else if (type != null && !Selection.isType(type)) {
       mistake = "--type takes the name of a type.";
     } else if (copy != null && (objects.size() != 1 || list != null)) {
       mistake = "--as goes with exactly one --object.";

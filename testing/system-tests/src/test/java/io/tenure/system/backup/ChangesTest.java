@@ -157,6 +157,51 @@ class ChangesTest {
   }
 
   @Test
+  @Order(2)
+  void aTimeHasNotComeOrATypeIsMisspelt_itIsRefusedByName_andNoCursorIsSaved() throws IOException {
+    Path cursor = work.resolve("mistaken-cursor");
+    Instant later = Instant.now().plusSeconds(3600);
+    assertThat(
+            tenure.fail(
+                "changes", "--once", "--after=" + later, "--cursor-file=" + cursor, urlOf(cluster)))
+        .contains(later + " has not come yet");
+    assertThat(cursor).doesNotExist();
+
+    Files.writeString(cursor, new States(last).cursor.replaceFirst("[0-9]", "8"));
+    assertThat(tenure.fail("changes", "--once", "--cursor-file=" + cursor, urlOf(cluster)))
+        .contains("has not come yet", cursor.toString());
+
+    Path folder = work.resolve("of-a-type");
+    assertThat(tenure.fail("export", archive, folder, "--type=Shelf")).contains("'Shelf'");
+    assertThat(tenure.succeed("export", archive, folder, "--type=register"))
+        .as("a type that is deployed, and has no objects yet")
+        .contains("Exported 0 objects");
+  }
+
+  @Test
+  @Order(2)
+  void theFeedIsAppendedToALineThatIsCutShort_itBeginsANewLine() throws IOException {
+    Path file = Files.writeString(work.resolve("changes.jsonl"), "{\"object\":\"cut");
+    String follow =
+        "'%s' changes --once --after=start --type=shelf %s >> '%s'"
+            .formatted(Program.repository().resolve("tenure"), urlOf(cluster), file);
+    try (Program twice =
+        Program.start(work.resolve("append.log"), List.of("sh", "-c", follow + " && " + follow))) {
+      assertThat(twice.awaitExit()).as(twice.output()).isZero();
+    }
+    assertThat(Files.readAllLines(file)).startsWith("{\"object\":\"cut").doesNotContain("");
+  }
+
+  @Test
+  @Order(2)
+  void anExportIsCutAtTheEndOfALine_itsImportFails() throws IOException {
+    Path cut = Files.createDirectories(work.resolve("cut"));
+    Files.writeString(cut.resolve("export.json"), "{\"objects\":2}");
+    Files.write(cut.resolve("objects.jsonl"), List.of(purse("of-a-cut-export", 0)));
+    assertThat(tenure.fail("import", cut, urlOf(cluster))).contains("only 1 of the 2 objects");
+  }
+
+  @Test
   @Order(3)
   void anExportIsImportedElsewhereWhileANodeIsKilled_theObjectsAreTheSame() throws IOException {
     Files.write(

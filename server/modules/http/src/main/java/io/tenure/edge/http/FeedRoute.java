@@ -2,6 +2,7 @@ package io.tenure.edge.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tenure.backup.Selection;
 import io.tenure.backup.open.Feed;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
@@ -22,7 +23,7 @@ final class FeedRoute {
       throws Refusal {
     if (!PARAMETERS.containsAll(query.keySet())) {
       throw Refusal.badRequest("the feed takes only 'after', 'type' and 'jurisdiction'");
-    } else if (!query.getOrDefault("type", "any").matches("[^/.][^/]*")) {
+    } else if (!Selection.isType(query.getOrDefault("type", "any"))) {
       throw Refusal.badRequest("'type' is the name of a type");
     }
     return node.feed()

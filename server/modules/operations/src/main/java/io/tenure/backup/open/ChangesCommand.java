@@ -9,6 +9,7 @@ import io.tenure.backup.storage.FolderStorage;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +31,8 @@ import tools.jackson.databind.json.JsonMapper;
     },
     footer = "Exits with 1 if changes are missing from the archive, or no node answers.")
 public final class ChangesCommand implements Callable<Integer> {
+  private static final Path OUTPUT = Path.of("/dev/stdout");
+
   @Mixin private ClusterOptions clusterOptions;
 
   @Option(names = "--type", paramLabel = "TYPE", description = "Only the changes of this type.")
@@ -81,9 +84,9 @@ public final class ChangesCommand implements Callable<Integer> {
       throws RestoreClient.Failed, IOException, InterruptedException {
     long end = isOnce ? Times.now() : Long.MAX_VALUE;
     RestoreClient nodes = clusterOptions.connectToEdges();
-    String saved =
-        cursorFile != null && Files.exists(cursorFile) ? Files.readString(cursorFile).strip() : "";
+    String saved = savedCursor();
     String position = saved.isEmpty() ? after : saved;
+    endCutLine(out);
     while (true) {
       String path =
           "changes?"
@@ -91,7 +94,15 @@ public final class ChangesCommand implements Callable<Integer> {
               + parameter("jurisdiction", jurisdiction)
               + "after="
               + URLEncoder.encode(position, UTF_8);
-      String page = nodes.send("GET", path, new byte[0]);
+      String page;
+      try {
+        page = nodes.send("GET", path, new byte[0]);
+      } catch (RestoreClient.Failed e) {
+        if (!saved.isEmpty() && position.equals(saved)) {
+          System.err.printf("tenure changes: 'after' is what %s holds.%n", cursorFile);
+        }
+        throw e;
+      }
       Cursor cursor = cursorAtEndOf(page);
       out.write(page.getBytes(UTF_8));
       position = cursor.toString();
@@ -107,8 +118,32 @@ public final class ChangesCommand implements Callable<Integer> {
     }
   }
 
+  private String savedCursor() throws IOException {
+    if (cursorFile == null || Files.notExists(cursorFile)) {
+      return "";
+    }
+    return new String(Files.readAllBytes(cursorFile), UTF_8).replaceFirst("^\uFEFF", "").strip();
+  }
+
+  /** An earlier run may have stopped within a line, which must not swallow this run's first. */
+  private static void endCutLine(FileOutputStream out) throws IOException {
+    if (Files.isRegularFile(OUTPUT) && Files.size(OUTPUT) > 0 && !isKnownToEndWithLine()) {
+      out.write('\n');
+    }
+  }
+
+  private static boolean isKnownToEndWithLine() {
+    try (var file = new RandomAccessFile(OUTPUT.toFile(), "r")) {
+      file.seek(file.length() - 1);
+      return file.read() == '\n';
+    } catch (IOException _) {
+      // The file may be open only for writing.
+      return false;
+    }
+  }
+
   private static void syncIfFile(FileOutputStream out) throws IOException {
-    if (Files.isRegularFile(Path.of("/dev/stdout"))) {
+    if (Files.isRegularFile(OUTPUT)) {
       out.getFD().sync();
     }
   }

@@ -11,12 +11,15 @@ import io.tenure.backup.archive.Archive;
 import io.tenure.backup.archive.Moment;
 import io.tenure.backup.storage.BackupStorage;
 import io.tenure.backup.storage.FolderStorage;
+import io.tenure.wire.RegistryCalls;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -64,8 +67,10 @@ public final class ExportCommand implements Callable<Integer> {
         var scratch = new Scratch()) {
       if (!new FolderStorage(folder).list("", "", 1).isEmpty()) {
         throw new BackupException(folder + " is not empty; name a new folder");
+      } else if (type != null && !Selection.isType(type)) {
+        throw new BackupException("--type takes the name of a type");
       }
-      Selection wanted = Selection.ofType(Optional.ofNullable(type));
+      Selection wanted = Selection.ofType(Optional.ofNullable(type)).withRegistry();
       if (!when.isGiven() && BackupReader.isIn(place)) {
         write(StateTable.of(new BackupReader(place), wanted, scratch), Optional.empty());
       } else {
@@ -85,8 +90,23 @@ public final class ExportCommand implements Callable<Integer> {
     return 1;
   }
 
+  private void requireAnyObjectIn(StateTable states)
+      throws BackupException, IOException, InterruptedException {
+    var isAny = new AtomicBoolean();
+    states.forEachObject(
+        some -> isAny.compareAndSet(false, !some.equals(List.of(RegistryCalls.OBJECT))));
+    if (!isAny.get()) {
+      throw new BackupException(
+          "this place has no object of the type '%s', and no code for it".formatted(type));
+    }
+  }
+
   private void write(StateTable states, Optional<Cursor> cursor)
       throws BackupException, IOException, InterruptedException {
+    var types = new RecordedTypes(states);
+    if (type != null && !types.has(type)) {
+      requireAnyObjectIn(states);
+    }
     boolean hasOwners = folder.getFileSystem().supportedFileAttributeViews().contains("posix");
     if (hasOwners && Files.notExists(folder)) {
       Files.setPosixFilePermissions(
@@ -97,7 +117,9 @@ public final class ExportCommand implements Callable<Integer> {
       states.forEachObject(
           some -> {
             for (String object : some) {
-              lines.add(object, states.object(object));
+              if (!object.equals(RegistryCalls.OBJECT)) {
+                lines.add(object, states.object(object));
+              }
             }
           });
       objects = lines.count();

@@ -32,6 +32,9 @@ public final class Feed {
   /** Less than a command waits for an answer. */
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
 
+  /** A reader may name the present by a clock that is so far ahead of this node's. */
+  private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(2);
+
   private static final Duration POLL = Duration.ofMillis(250);
 
   /**
@@ -51,6 +54,14 @@ public final class Feed {
     record Lost(String why) implements Outcome {}
 
     record TryAgain(String why) implements Outcome {}
+  }
+
+  private static final class WrongRequest extends Exception {
+    private static final long serialVersionUID = 1;
+
+    WrongRequest(String why) {
+      super(why);
+    }
   }
 
   private final ArchiveSettings settings;
@@ -117,9 +128,12 @@ public final class Feed {
           return new Outcome.Mistake(
               "'after' is a cursor, 'start', or a time like 2027-01-10T08:30:00Z");
         }
+        requireCome(after.getAsLong(), archive);
         reader = new ChangeReader(archive, Selection.ofType(request.type()), after.getAsLong());
       }
       return pageOf(reader, request, id);
+    } catch (WrongRequest e) {
+      return new Outcome.Mistake(e.getMessage());
     } catch (BackupException e) {
       return new Outcome.Lost(e.getMessage() + ". Begin again with an export");
     } catch (IOException | InterruptedException | RuntimeException e) {
@@ -136,6 +150,19 @@ public final class Feed {
       return OptionalLong.of(Times.parse(after)).stream().filter(it -> it >= 0).findFirst();
     } catch (BackupException _) {
       return OptionalLong.empty();
+    }
+  }
+
+  /**
+   * A page's cursor is never before the reader's position, so one in the future would pass over
+   * changes that have yet to be made. The stores' clocks may be ahead of this node's.
+   */
+  private static void requireCome(long time, Archive archive)
+      throws WrongRequest, BackupException, IOException, InterruptedException {
+    long now = Times.now();
+    if (time - now > CLOCK_TOLERANCE.toNanos() && time > archive.end()) {
+      throw new WrongRequest(
+          "%s has not come yet: it is %s".formatted(Times.instant(time), Times.instant(now)));
     }
   }
 

@@ -14,6 +14,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The command line of {@code ./tenure import}. */
 @Command(
@@ -75,14 +77,28 @@ public final class ImportCommand implements Callable<Integer> {
                 scratch)) {
       var importer =
           new Importer(
-              clusterOptions.connectToEdges(),
-              clusterOptions.patience(),
-              firstLine,
-              System.out::println);
+              clusterOptions.connectToEdges(), clusterOptions.patience(), System.out::println);
+      long exported = isFolder ? objectsInExport() : 0;
       Optional<String> trouble = importer.load(lines);
+      if (trouble.isEmpty() && lines.objects() < exported) {
+        return fail(
+            ("%s has only %d of the %d objects that %s counts. Copy it again, or give that file"
+                    + " in place of the folder if you have removed lines")
+                .formatted(
+                    ExportCommand.OBJECTS, lines.objects(), exported, ExportCommand.SUMMARY));
+      }
       return trouble.map(ImportCommand::fail).orElse(0);
     } catch (IOException e) {
       return fail("cannot read %s: %s".formatted(path, e));
+    }
+  }
+
+  private long objectsInExport() throws IOException {
+    byte[] summary = Files.readAllBytes(path.resolve(ExportCommand.SUMMARY));
+    try {
+      return JsonMapper.shared().readTree(summary).required("objects").asLong();
+    } catch (JacksonException e) {
+      throw new IOException(ExportCommand.SUMMARY + " does not count the objects", e);
     }
   }
 

@@ -17,11 +17,13 @@ import io.tenure.wire.RestorePieces;
 import io.tenure.wire.RestoreRequest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
@@ -63,18 +65,15 @@ final class Importer {
   /** How many batches may be under way. It grows with each prompt answer, and halves otherwise. */
   private final AtomicInteger window = new AtomicInteger(1);
 
-  private int underWay;
-
-  /** All before this one are done. */
-  private long nextLine;
+  /** The first line of each batch that is under way or has failed, the oldest first. */
+  private final Queue<Long> unfinished = new ArrayDeque<>();
 
   /** The first, or null. */
   private BadLine refusal;
 
-  Importer(RestoreClient cluster, Duration patience, long firstLine, Consumer<String> progress) {
+  Importer(RestoreClient cluster, Duration patience, Consumer<String> progress) {
     this.cluster = cluster;
     this.patience = patience;
-    this.nextLine = firstLine;
     this.progress = progress;
   }
 
@@ -83,11 +82,12 @@ final class Importer {
     try (var batches = new Pipeline<List<Result>>(BATCHES_AT_ONCE)) {
       Optional<BadLine> unreadable = sendAll(lines, batches);
       while (!batches.isEmpty()) {
-        batches.take().forEach(this::count);
+        finishOldest(batches);
       }
       refusal = refusal != null ? refusal : unreadable.orElse(null);
     } catch (BackupException e) {
-      return Optional.of("%s. To go on, give --from-line %d".formatted(e.getMessage(), nextLine));
+      long line = refusal != null ? refusal.number : unfinished.element();
+      return Optional.of("%s. To go on, give --from-line %d".formatted(e.getMessage(), line));
     }
     progress.accept(
         "Created %d objects in %.1f s. %d were there already."
@@ -107,6 +107,7 @@ final class Importer {
       throws BackupException, IOException, InterruptedException {
     List<Line> batch = new ArrayList<>();
     int bytes = 0;
+    BadLine unreadable = null;
     try {
       for (Optional<Line> next = lines.next();
           next.isPresent() && refusal == null;
@@ -121,25 +122,32 @@ final class Importer {
         batch.add(line);
         bytes += itsBytes;
       }
-      return Optional.empty();
     } catch (BadLine e) {
-      return Optional.of(e);
-    } finally {
-      if (refusal == null) {
-        start(batch, batches);
-      }
+      unreadable = e;
     }
+    start(batch, batches);
+    return Optional.ofNullable(unreadable);
   }
 
   private void start(List<Line> batch, Pipeline<List<Result>> batches)
       throws BackupException, IOException, InterruptedException {
-    for (; underWay >= window.get(); underWay--) {
-      batches.take().forEach(this::count);
+    while (unfinished.size() >= window.get()) {
+      finishOldest(batches);
     }
-    if (!batch.isEmpty()) {
-      underWay++;
+    if (!batch.isEmpty() && refusal == null) {
+      unfinished.add(batch.getFirst().number());
       batches.start(batch, this::send);
     }
+  }
+
+  private void finishOldest(Pipeline<List<Result>> batches)
+      throws BackupException, IOException, InterruptedException {
+    if (refusal == null && System.nanoTime() - toldNanos > PROGRESS_INTERVAL.toNanos()) {
+      toldNanos = System.nanoTime();
+      progress.accept("All before line %d are done.".formatted(unfinished.element()));
+    }
+    batches.take().forEach(this::count);
+    unfinished.remove();
   }
 
   private void count(Result result) {
@@ -151,11 +159,6 @@ final class Importer {
           "Line %d: %s exists with another state."
               .formatted(
                   result.line().number(), result.line().object().replaceAll("\\p{Cc}", "?")));
-    }
-    nextLine = refusal == null ? result.line().number() + 1 : refusal.number;
-    if (System.nanoTime() - toldNanos > PROGRESS_INTERVAL.toNanos()) {
-      toldNanos = System.nanoTime();
-      progress.accept("All before line %d are done.".formatted(nextLine));
     }
   }
 

@@ -62,6 +62,7 @@ final class LineReader implements AutoCloseable {
   private final Scratch scratch;
   private final long skippedLines;
   private final JsonParser in;
+  private long objects;
 
   /** The alarms' fate is null if the operator has not said. */
   LineReader(
@@ -78,10 +79,16 @@ final class LineReader implements AutoCloseable {
       bytes.reset();
     }
     int next = 0;
-    for (long lines = 0; lines < skippedLines && next >= 0; lines += next == '\n' ? 1 : 0) {
+    while (objects < skippedLines && next >= 0) {
       next = bytes.read();
+      objects += next == '\n' ? 1 : 0;
     }
     this.in = JsonText.FACTORY.createParser(ObjectReadContext.empty(), new Utf8Reader(bytes));
+  }
+
+  /** How many objects have been read. Each line that was passed over counts as one. */
+  long objects() {
+    return objects;
   }
 
   /** Empty at the end of the file. */
@@ -93,6 +100,7 @@ final class LineReader implements AutoCloseable {
         return Optional.empty();
       }
       number = skippedLines + in.currentTokenLocation().getLineNr();
+      objects++;
       return Optional.of(read(number, pieces));
     } catch (JacksonException | IllegalArgumentException | Violation e) {
       pieces.close();

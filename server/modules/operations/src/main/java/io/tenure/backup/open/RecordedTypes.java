@@ -1,0 +1,41 @@
+package io.tenure.backup.open;
+
+import io.tenure.backup.BackupException;
+import io.tenure.backup.StateTable;
+import io.tenure.code.Registry;
+import io.tenure.runtime.shapes.Place.Language;
+import io.tenure.runtime.shapes.ShapeBytes;
+import io.tenure.wire.RegistryCalls;
+import io.tenure.yjs.Yjs;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** The types of which a backup's registry has a record. A jurisdiction's place has no registry. */
+final class RecordedTypes {
+  private final Map<String, Set<Language>> languages = new HashMap<>();
+
+  RecordedTypes(StateTable states) throws BackupException, IOException {
+    states
+        .object(RegistryCalls.OBJECT)
+        .forEachRow(
+            row -> {
+              if (row.getKey().equals(Registry.SHAPES)) {
+                ShapeBytes.historyIn(row.getValue())
+                    .entries()
+                    .forEach(it -> add(it.type(), it.language()));
+              }
+            });
+    add(Yjs.TYPE, Language.JAVA);
+  }
+
+  private void add(String type, Language language) {
+    languages.computeIfAbsent(type, _ -> new HashSet<>()).add(language);
+  }
+
+  boolean has(String type) {
+    return languages.containsKey(type);
+  }
+}
