@@ -2,7 +2,7 @@ import { Rejected } from "tenure-objects";
 import { setUpTenure } from "tenure-objects/testing";
 import { expect, test } from "vitest";
 import * as Y from "yjs";
-import type { Note, Sheet } from "./notebook/src/index.js";
+import type { Board, Note, Sheet } from "./notebook/src/index.js";
 
 const tenure = setUpTenure({ folder: "test/notebook" });
 const sheet = tenure.object<Sheet>("sheet", "one");
@@ -118,3 +118,42 @@ test.for(["insertion", "deletion"])(
     expect(notesIn(await sheet.yjsDocument())).toBe(author.getText("notes").toString());
   },
 );
+
+test.for([0, 200_000])("onClientCall sees the document without an edit of %i", async (padding) => {
+  await tenure.runsPerTurn(1);
+  const contract = tenure.object<Sheet>("contract", "one");
+  const [socket, editor] = [await contract.connect(), new Y.Doc()];
+  const lockAndWrite = (isLocked: boolean, text: string) =>
+    updateOf(editor, (notes) => {
+      editor.getMap("meta").set("locked", isLocked);
+      notes.insert(0, text + " ".repeat(padding));
+    });
+
+  await socket.sendYjsUpdate(lockAndWrite(true, "signed"));
+  await expect(socket.sendYjsUpdate(lockAndWrite(false, "forged"))).rejects.toThrow("is locked");
+
+  expect((await contract.call("notes")).trim()).toBe("signed");
+});
+
+test("a room's observer can tell an editor's change from the room's own", async () => {
+  await tenure.runsPerTurn(1);
+  const board = tenure.object<Board>("board", "one");
+  const [socket, editor] = [await board.connect(), new Y.Doc()];
+  await board.call("content");
+
+  await socket.sendYjsUpdate(updateOf(editor, () => editor.getArray("cards").push([1])));
+  await board.call("removeCard", { at: 0 });
+
+  expect(await board.call("editsOfPeers")).toBe(1);
+});
+
+test("a read tidies no format marks away", async () => {
+  await tenure.runsPerTurn(1);
+  const [socket, ann] = [await sheet.connect(), new Y.Doc()];
+  await socket.sendYjsUpdate(updateOf(ann, (notes) => notes.insert(0, "plain")));
+  for (const editor of [docFrom(Y.encodeStateAsUpdate(ann)), ann]) {
+    await socket.sendYjsUpdate(updateOf(editor, (notes) => notes.format(0, 5, { bold: true })));
+
+    expect(await sheet.call("notes")).toBe("plain");
+  }
+});

@@ -61,9 +61,18 @@ export function carryOut(order: string, turn: Turn, instance: Instance, args: un
   const goOn = () => {
     // This throws if the run has failed or ended meanwhile.
     turnOf(turn.owner).tell("method");
-    return invoke(method, turn, instance, args);
+    return method !== "onEdit" || admitEdit(turn)
+      ? invoke(method, turn, instance, args)
+      : undefined;
   };
   return isPromise(verdict) ? Promise.resolve(verdict).then(goOn) : goOn();
+}
+
+/** An editor's change has waited for `onClientCall`. Returns whether the document has changed. */
+function admitEdit(turn: Turn): boolean {
+  const before = turn.lastEvent;
+  turn.lastEvent = Number(turn.ask("yjs", "admit")[0]);
+  return turn.lastEvent > before;
 }
 
 function invoke(method: string, turn: Turn, instance: Instance, args: unknown[]): unknown {

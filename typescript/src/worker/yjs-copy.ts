@@ -2,13 +2,18 @@ import { Rejected } from "../errors.js";
 import { failTurn, refusal } from "./running.js";
 import { type Owner, type Turn, turnOf } from "./turn.js";
 
+interface YjsTransaction {
+  origin: unknown;
+  _needFormattingCleanup?: boolean;
+}
+
 /** As much of a `Y.Doc` as is used here. */
 export interface YjsDoc {
   clientID: number;
   store: { pendingStructs: unknown; pendingDs: unknown };
-  transact(work: (transaction: { local: boolean }) => void, origin?: unknown): unknown;
+  transact(work: () => void, origin?: unknown): unknown;
   on(event: "update", listener: (update: Uint8Array, origin: unknown) => void): unknown;
-  on(event: "afterTransaction", listener: (transaction: { origin: unknown }) => void): unknown;
+  on(event: "afterTransaction", listener: (transaction: YjsTransaction) => void): unknown;
 }
 
 /** The same for the package `yjs`. */
@@ -36,12 +41,21 @@ export class YjsCopy {
     private readonly yjs: YjsModule<YjsDoc>,
   ) {
     this.doc = new yjs.Doc();
+    this.doc.on("update", (update, origin) => origin === this || this.#save(update));
+    this.doc.on("afterTransaction", (transaction) => {
+      if (transaction.origin === this) {
+        // Yjs would now tidy away spare format marks, which is an edit, even in a read.
+        transaction._needFormattingCleanup = false;
+      } else {
+        this.#refuseGaps();
+      }
+    });
+    this.catchUp();
+    // Yjs gives up a client id on meeting what others have written under it, so this comes last.
     const [author] = turnOf(owner).ask("yjs", "author");
     if (author !== undefined) {
       this.doc.clientID = Number(author);
     }
-    this.doc.on("update", (update, origin) => origin === this || this.#save(update));
-    this.doc.on("afterTransaction", ({ origin }) => origin === this || this.#refuseGaps());
     owner.beforeMethod = () => this.isOutdated() || this.catchUp();
   }
 
@@ -61,11 +75,9 @@ export class YjsCopy {
     }
     const updates = turn.ask("yjs", "since", ...this.#position);
     this.#reach(updates.splice(0, 3), turn);
-    this.doc.transact((transaction) => {
+    // Yjs takes this for a peer's change, as it must, or it would keep its cached indexes.
+    this.doc.transact(() => {
       updates.forEach((update) => this.yjs.applyUpdate(this.doc, Buffer.from(update, "base64")));
-      // After others' changes Yjs would tidy away format marks, which is an edit, even in a read.
-      // It would also give up its client id on meeting what the room has written before.
-      transaction.local = true;
     }, this);
   }
 

@@ -119,3 +119,49 @@ export class GuardedSheet extends Sheet {
 /** Its instance outlives a turn that it rejects. */
 @keepsInstance()
 export class KeptNote extends Note {}
+
+/** No client may change it once its document says that it is locked. */
+export class Contract extends Sheet {
+  protected override onClientCall({ isReadOnly }: ClientCall) {
+    if (!isReadOnly && this.document(Y).getMap("meta").get("locked")) {
+      throw new Rejected("this contract is locked");
+    }
+  }
+}
+
+/** Reads and edits by index, and counts the changes that Yjs says are a peer's. */
+export class Board extends YjsRoom {
+  readonly #notes = this.document(Y).getText("notes");
+  readonly #cards = this.document(Y).getArray<number>("cards");
+  #editsOfPeers = 0;
+
+  constructor() {
+    super();
+    this.#cards.observe((_, { local }) => (this.#editsOfPeers += local ? 0 : 1));
+  }
+
+  protected override onEdit() {}
+
+  write({ at, text }: { at: Integer; text: string }) {
+    this.#notes.insert(at, text);
+  }
+
+  removeCard({ at }: { at: Integer }) {
+    this.#cards.delete(at);
+  }
+
+  @readOnly
+  card({ at }: { at: Integer }) {
+    return this.#cards.get(at) ?? null;
+  }
+
+  @readOnly
+  content() {
+    return { notes: this.#notes.toString(), cards: this.#cards.toArray() };
+  }
+
+  @readOnly
+  editsOfPeers() {
+    return this.#editsOfPeers;
+  }
+}

@@ -98,6 +98,26 @@ class YjsRoomTest {
     assertThat(textOf(room.yjsDocument())).contains("saved").doesNotContain("refused");
   }
 
+  public static class Sealed extends YjsRoom {
+    @Override
+    protected void onClientCall(ClientCall call) {
+      if (!call.isReadOnly() && textOf(document()).contains("seal")) {
+        throw new Rejected("it is sealed");
+      }
+    }
+  }
+
+  @Test
+  void onClientCallReadsTheDocument_itDoesNotHaveTheEditYet() {
+    var room = tenure.object(Sealed.class, "x");
+
+    room.sendYjsUpdate(room.connect(), typing(1, "seal"));
+
+    assertThatThrownBy(() -> room.sendYjsUpdate(room.connect(), typing(2, "late")))
+        .hasMessage("it is sealed");
+    assertThat(textOf(room.yjsDocument())).contains("seal").doesNotContain("late");
+  }
+
   @Test
   void editorsAndTheRoomEdit_allIsSaved_andTheHookHearsOnlyTheEditors() {
     var page = tenure.callAs("ann", Map.of()).object(Page.class, "x");

@@ -47,7 +47,11 @@ sealed class JavaObject extends UserObject permits KeptJavaObject {
       } else if (methodName.equals(WebCalls.READ)) {
         guarded.noteGet();
       }
-      var returned = new Outcome.Returned(method.invoke(receiverOf(methodName), values, arguments));
+      var returned =
+          new Outcome.Returned(
+              admitsNoEdit(methodName, guarded)
+                  ? ByteString.EMPTY
+                  : method.invoke(receiverOf(methodName), values, arguments));
       if (guarded.fault() == null) {
         saveSql();
         return returned;
@@ -97,6 +101,15 @@ sealed class JavaObject extends UserObject permits KeptJavaObject {
               .invoke(target, new Object[] {call}, guarded.arguments());
       guarded.noteClientCallHook(false);
     }
+  }
+
+  /** An editor's change waits for onClientCall. A part of a large one gives onEdit nothing yet. */
+  private boolean admitsNoEdit(String methodName, GuardedState guarded) {
+    if (type().clientCalls == null || !methodName.equals(ObjectType.EDIT_HOOK)) {
+      return false;
+    }
+    long before = guarded.lastEvent();
+    return RoomInstance.running().admitEdit() == before;
   }
 
   Object receiverOf(String methodName) {

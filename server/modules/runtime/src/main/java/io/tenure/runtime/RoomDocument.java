@@ -40,8 +40,18 @@ public interface RoomDocument {
   /** Takes a copy to the position, if they are applied together. */
   record Changes(List<ByteString> updates, Position position) {}
 
-  /** Runs one of the document's methods for an editor, and lets nothing escape. */
-  Outcome serve(String method, Arguments arguments, TurnState state);
+  /**
+   * What has come of an editor's call.
+   *
+   * @param hasNews whether it brings a change, or a part of one, that the room's hooks must judge
+   */
+  record Served(Outcome outcome, boolean hasNews) {}
+
+  /**
+   * Runs one of the document's methods for an editor, and lets nothing escape. Unless it {@code
+   * takesNews}, a call that has any does nothing, and can be served again.
+   */
+  Served serve(String method, Arguments arguments, TurnState state, boolean takesNews);
 
   /** What the last {@link #serve} has added, as one update. */
   ByteString lastAdded(TurnState state);

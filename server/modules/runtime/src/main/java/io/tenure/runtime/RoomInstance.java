@@ -1,17 +1,19 @@
 package io.tenure.runtime;
 
 import com.google.protobuf.ByteString;
+import io.tenure.api.Rejected;
 import io.tenure.payload.YjsCalls;
 import io.tenure.runtime.fields.GuardedState;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
  * An object of an application's type that is a Yjs room: its own instance, and a document beside
- * that. They share each turn. An editor's call goes to the document, and then to {@code onEdit} if
- * it has changed anything. So a room with neither that hook nor {@code onClientCall} runs none of
- * its own code for an edit.
+ * that. They share each turn. An editor's call that brings news passes {@code onClientCall}, then
+ * goes to the document, and then to {@code onEdit}. A room with neither hook runs none of its own
+ * code for an edit.
  */
 public final class RoomInstance implements ObjectType.Instance {
   /** Objects that are no rooms have no field for this. */
@@ -23,6 +25,12 @@ public final class RoomInstance implements ObjectType.Instance {
   private long generation;
   private boolean hasRunOwnCode;
   private boolean isInEditHook;
+
+  /** Null unless an editor's call waits for {@code onClientCall}. */
+  private Function<TurnState, Outcome> waitingEdit;
+
+  /** The document's answer to the editor's call of this turn. */
+  private Outcome served;
 
   public RoomInstance(UserObject own, RoomDocument.Factory documents, String object) {
     this.own = own;
@@ -42,20 +50,49 @@ public final class RoomInstance implements ObjectType.Instance {
     if (!YjsCalls.includes(method)) {
       return runOwnCode(method, arguments, state);
     }
+    String call = YjsCalls.documentsMethodOf(method);
+    boolean mustWait = own.services().hasHook(ObjectType.CLIENT_CALL_HOOK);
     long eventBefore = state.lastEvent();
-    Outcome outcome = document.serve(YjsCalls.documentsMethodOf(method), arguments, state);
+    RoomDocument.Served first = document.serve(call, arguments, state, /* takesNews= */ !mustWait);
+    served = first.outcome();
     isInEditHook =
-        outcome instanceof Outcome.Returned
-            && state.lastEvent() > eventBefore
+        served instanceof Outcome.Returned
+            && first.hasNews()
+            && (mustWait || state.lastEvent() > eventBefore)
             && own.services().hasHook(ObjectType.EDIT_HOOK);
     if (!isInEditHook) {
-      return outcome;
+      return first.outcome();
+    } else if (mustWait) {
+      isInEditHook = false;
+      waitingEdit = it -> document.serve(call, arguments, it, /* takesNews= */ true).outcome();
     }
     var ofEditor =
         new Arguments(
             ByteString.EMPTY, /* fromQuery= */ false, arguments.caller(), arguments.socket());
-    Outcome verdict = runOwnCode(ObjectType.EDIT_HOOK, ofEditor, state);
-    return verdict instanceof Outcome.Returned ? outcome : verdict;
+    try {
+      Outcome verdict = runOwnCode(ObjectType.EDIT_HOOK, ofEditor, state);
+      return verdict instanceof Outcome.Returned ? served : verdict;
+    } finally {
+      waitingEdit = null;
+    }
+  }
+
+  /**
+   * Gives the document the call that {@code onClientCall} has let pass, and returns the room's last
+   * event. {@code onEdit} is to run only if that has risen.
+   */
+  public long admitEdit() {
+    GuardedState state = writableState();
+    served = waitingEdit.apply(state);
+    isInEditHook = true;
+    return switch (served) {
+      case Outcome.Returned _ -> state.lastEvent();
+      case Outcome.Rejected why ->
+          throw state.remember(
+              new Rejected(why.code().isEmpty() ? null : why.code(), why.detail()));
+      case Outcome other ->
+          throw state.remember(new Violation("the Yjs document has failed: " + other));
+    };
   }
 
   private Outcome runOwnCode(String method, Arguments arguments, TurnState state) {

@@ -69,16 +69,29 @@ public final class EmbeddedDocument implements RoomDocument {
   /** Null unless it is the room's own code that is being served. */
   private Consumer<EmbeddedYjs> work;
 
+  private boolean takesNews;
+  private boolean hasNews;
+
   private EmbeddedDocument(ObjectType.Instance instance) {
     this.instance = instance;
   }
 
   @Override
-  public Outcome serve(String method, Arguments arguments, TurnState state) {
+  public Served serve(String method, Arguments arguments, TurnState state, boolean takesNews) {
     added.clear();
-    return FOR_EDITORS.contains(method)
-        ? run(method, arguments, state)
-        : new Outcome.BadArguments("a Yjs document has no such method");
+    this.takesNews = takesNews;
+    hasNews = false;
+    Outcome outcome =
+        FOR_EDITORS.contains(method)
+            ? run(method, arguments, state)
+            : new Outcome.BadArguments("a Yjs document has no such method");
+    return new Served(outcome, hasNews);
+  }
+
+  /** The room's own edits pass no hook. */
+  boolean admitsNews() {
+    hasNews = true;
+    return takesNews || work != null;
   }
 
   private Outcome run(String method, Arguments arguments, TurnState state) {

@@ -37,6 +37,11 @@ final class EmbeddedYjs extends Yjs {
   }
 
   @Override
+  boolean admitsNews() {
+    return EmbeddedDocument.RUNNING.get().admitsNews();
+  }
+
+  @Override
   void announce(byte[] event) {
     super.announce(event);
     EmbeddedDocument.RUNNING.get().announced(event);
@@ -58,12 +63,8 @@ final class EmbeddedYjs extends Yjs {
 
   Changes changesSince(Position reached) {
     Position now = position();
-    // A compaction empties the recent updates, and a large update has an event but is not in them.
-    boolean areAllRecent =
-        reached != null
-            && now.lastEvent() - reached.lastEvent()
-                == now.recentUpdates() - reached.recentUpdates();
-    if (!areAllRecent) {
+    // Every compaction and every large update adds a chunk. All else is among the recent updates.
+    if (reached == null || reached.nextChunk() != now.nextChunk()) {
       return new Changes(List.of(fromChunk(reached == null ? 0 : reached.nextChunk())), now);
     }
     var recent = updates.from(keyOf(reached.recentUpdates())).all().values();

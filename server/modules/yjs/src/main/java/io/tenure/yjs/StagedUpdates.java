@@ -99,7 +99,7 @@ final class StagedUpdates {
     idsBySerial.put(Yjs.keyOf(serial), id);
     String abandoned = idsBySerial.get(Yjs.keyOf(serial - MOST_PARTS_OF_OTHERS));
     if (abandoned != null) {
-      take(abandoned, progress.get(abandoned).parts).chunkKeys.forEach(this::remove);
+      drop(abandoned);
     }
   }
 
@@ -119,20 +119,39 @@ final class StagedUpdates {
         : StateVector.decode(ByteString.copyFrom(stored), _ -> true);
   }
 
-  /** Ends an update that has so many parts, and returns it. */
-  Complete take(String id, int parts) {
+  /** The update, which must have so many parts. */
+  Complete find(String id, int parts) {
     Progress found = requireParts(id, parts);
-    List<String> keys = IntStream.range(0, found.chunks).mapToObj(i -> keyOf(id, i)).toList();
+    return new Complete(
+        chunkKeysOf(id, found),
+        found.chunkBytes,
+        ByteString.copyFrom(found.outline),
+        withDeletionsInChunks.get(id) != null,
+        needsOf(id));
+  }
+
+  /** Forgets all of an update but its chunks. */
+  void end(String id) {
+    idsBySerial.remove(Yjs.keyOf(progressOf(id).serial));
     progress.remove(id);
-    idsBySerial.remove(Yjs.keyOf(found.serial));
-    boolean hasDeletionsInChunks = withDeletionsInChunks.get(id) != null;
-    if (hasDeletionsInChunks) {
+    if (withDeletionsInChunks.get(id) != null) {
       withDeletionsInChunks.remove(id);
     }
-    StateVector needed = needsOf(id);
     needs.remove(id);
-    return new Complete(
-        keys, found.chunkBytes, ByteString.copyFrom(found.outline), hasDeletionsInChunks, needed);
+  }
+
+  void drop(String id) {
+    chunkKeysOf(id, progressOf(id)).forEach(this::remove);
+    end(id);
+  }
+
+  private static List<String> chunkKeysOf(String id, Progress progress) {
+    return IntStream.range(0, progress.chunks).mapToObj(i -> keyOf(id, i)).toList();
+  }
+
+  private Progress progressOf(String id) {
+    Progress stored = progress.get(id);
+    return stored == null ? NONE : stored;
   }
 
   byte[] chunk(String key) {
@@ -156,8 +175,7 @@ final class StagedUpdates {
     if (!ID.matcher(id).matches()) {
       throw new Rejected("an update's id is 1 to 64 letters, digits, dashes or underscores");
     }
-    Progress stored = progress.get(id);
-    Progress found = stored == null ? NONE : stored;
+    Progress found = progressOf(id);
     if (found.parts != parts) {
       throw new Rejected(Yjs.START_AGAIN, "a part of the update is missing");
     }

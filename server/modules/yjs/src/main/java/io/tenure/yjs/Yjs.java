@@ -135,6 +135,11 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs {
     return isEdit.orElse(false);
   }
 
+  /** Is asked before a call stores anything that the document lacks. If not, it stores nothing. */
+  boolean admitsNews() {
+    return true;
+  }
+
   /** Adds an update, or the {@linkplain Messages#notice notice} of a large one, to the events. */
   void announce(byte[] event) {
     emit(event);
@@ -153,7 +158,7 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs {
   /** It usually reads nothing of the document. */
   final Optional<String> take(byte[] update, boolean refusesGaps) {
     requireNothingDeletedIn(update);
-    if (!check(update)) {
+    if (!check(update) || !admitsNews()) {
       return Optional.empty();
     }
     ByteString bytes = ByteString.copyFrom(update);
@@ -234,6 +239,13 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs {
     var merged = new MergedUpdates();
     merged.add(ByteString.copyFrom(part));
     dropKnownDeletions(merged);
+    if (!isNews(merged.outline())) {
+      // Only its number counts, so a client that may not edit can leave no content here.
+      staged.add(id, index, new MergedUpdates(), MOST_UNFILED_DELETIONS);
+      return;
+    } else if (!admitsNews()) {
+      return;
+    }
     staged.add(id, index, merged, MOST_UNFILED_DELETIONS);
     staged.addNeeds(id, ByteString.copyFrom(part));
     // This may start a compaction, after which the document no longer counts as empty.
@@ -247,13 +259,17 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs {
    * @param isEdit as for {@link #restore}
    */
   public void commit(String id, int parts, Optional<Boolean> isEdit) {
-    StagedUpdates.Complete update = staged.take(id, parts);
-    storeMarkIfAmong(update::needs);
-    MergedUpdates known = outlineWith(updates.all().values());
-    if (!known.add(update.outline()) && !update.hasDeletionsInChunks()) {
-      update.chunkKeys().forEach(staged::remove);
+    StagedUpdates.Complete update = staged.find(id, parts);
+    if (!update.hasDeletionsInChunks() && !isNews(update.outline())) {
+      staged.drop(id);
+      return;
+    } else if (!admitsNews()) {
       return;
     }
+    staged.end(id);
+    storeMarkIfAmong(update::needs);
+    MergedUpdates known = outlineWith(updates.all().values());
+    known.add(update.outline());
     if (refusesGapsIn(isEdit)) {
       requireAllOf(update.needs(), known.state());
     }
@@ -289,12 +305,16 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs {
     sent.add(ByteString.copyFrom(update));
     dropKnownDeletions(sent);
     MergedUpdates known = outlineWith(updates.all().values());
-    if (known.add(sent.outline())) {
+    if (known.add(sent.outline()) && admitsNews()) {
       if (refusesGapsIn(isEdit)) {
         requireAllOf(new StateVector().addNeedsOf(ByteString.copyFrom(update)), known.state());
       }
       store(update);
     }
+  }
+
+  private boolean isNews(ByteString outlineOfUpdate) {
+    return outlineWith(updates.all().values()).add(outlineOfUpdate);
   }
 
   /** Those that still wait in a chunk are not known to this, and so are stored once more. */

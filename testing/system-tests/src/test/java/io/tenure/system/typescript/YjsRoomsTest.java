@@ -47,6 +47,21 @@ class YjsRoomsTest {
     }
   }
 
+  @Test
+  void randomEditsByIndexWithCompactionsAndRestores_theRoomHasWhatAPlainPeerHas() {
+    Path script = NodeJs.prepare("testing/system-tests/javascript").resolve("yjs-peer.js");
+    String notebook = TypeScriptProjects.build("typescript/test/notebook", "yjs-peer-build");
+    Path folder = Clusters.emptyFolder("yjs-peer");
+    try (Cluster cluster = Clusters.startIn(folder, "--app=" + notebook)) {
+      String tenure = Program.repository().resolve("tenure").toString();
+      String edge = cluster.edges().getFirst().url().toString();
+      List<String> command = List.of("node", "" + script, tenure, "" + folder, edge, "7");
+      try (Program editors = Program.start(folder.resolve("editors.log"), command)) {
+        assertThat(editors.awaitExit()).as(editors::output).isZero();
+      }
+    }
+  }
+
   private static void awaitEdits(Program editors) {
     long goal = editors.output().lines().count() + 10;
     Patience.await("more edits")

@@ -19,6 +19,7 @@ final class ScriptRoom {
     RoomInstance room = RoomInstance.running();
     switch (in.text()) {
       case "author" -> room.ownAuthor().ifPresent(answer::add);
+      case "admit" -> answer.add(room.admitEdit());
       case "since" -> {
         Changes changes =
             room.since(in.hasMore() ? new Position(in.number(), in.count(), in.number()) : null);
