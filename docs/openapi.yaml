@@ -542,7 +542,8 @@ paths:
                 type: object
                 properties:
                   waitingFor: {type: [string, "null"], description: Null once the cluster has done all that it can.}
-                  unreached: {type: array, items: {type: string}, description: The places that may still have the data.}
+                  unreached: {type: array, items: {type: string}, description: "The places that may still have the data. It is gone once this is empty and waitingFor is null."}
+                  blocked: {type: boolean, description: "What it waits for has met an obstacle, which is among the unreached."}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/jurisdictions/{name}:
     parameters:

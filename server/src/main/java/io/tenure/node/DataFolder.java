@@ -133,7 +133,11 @@ final class DataFolder {
   }
 
   Path groups() {
-    return path.resolve("groups");
+    return groupsIn(path);
+  }
+
+  static Path groupsIn(Path folder) {
+    return folder.resolve("groups");
   }
 
   Path code() {

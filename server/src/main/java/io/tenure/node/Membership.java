@@ -12,6 +12,7 @@ import io.tenure.coordinator.Planner;
 import io.tenure.edge.ObjectLister;
 import io.tenure.loop.Loop;
 import io.tenure.loop.ThreadLoop;
+import io.tenure.raft.FormerStore;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Formats;
@@ -20,7 +21,9 @@ import io.tenure.wire.Hello;
 import io.tenure.wire.InitOutcome;
 import io.tenure.wire.NodeAddresses;
 import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Receipts;
 import io.tenure.wire.Report;
+import io.tenure.wire.ScrubReport;
 import io.tenure.wire.SurveyRequest;
 import io.tenure.wire.Vitals;
 import java.io.IOException;
@@ -45,6 +48,7 @@ final class Membership implements Member.Owner {
   private final Loop loop = new ThreadLoop("member");
   private final CompletableFuture<String> refusal = new CompletableFuture<>();
   private final VitalsMeter vitals;
+  private final FormerStore formerStore;
   private Optional<ReplicaRoles> replicas = Optional.empty();
   private Optional<HostRole> host = Optional.empty();
   private final boolean hasReplicaOfMap;
@@ -59,6 +63,7 @@ final class Membership implements Member.Owner {
     this.vitals = vitals;
     this.wiring = wiring;
     this.folder = folder;
+    this.formerStore = new FormerStore(folder.groups());
     this.seeds = seeds;
     this.savedMap = folder.savedMap();
     this.knownCluster = folder.mark().cluster().orElse(givenCluster);
@@ -321,14 +326,25 @@ final class Membership implements Member.Owner {
   public Vitals vitals() {
     Vitals.Builder own = vitals.read().toBuilder();
     replicas.map(ReplicaRoles::archiveVitals).ifPresent(own::mergeFrom);
-    replicas
-        .map(ReplicaRoles::scrubs)
-        .filter(it -> it.getSerializedSize() > 0)
-        .ifPresent(own::setScrubs);
+    scrubs().filter(it -> it.getSerializedSize() > 0).ifPresent(own::setScrubs);
     return own.addAllTroubledReplicas(replicas.map(ReplicaRoles::troubles).orElse(List.of()))
         .addAllSecondCopies(replicas.map(it -> it.shares.secondCopies()).orElse(List.of()))
         .putAllDeadLetters(replicas.map(ReplicaRoles::deadLetters).orElse(Map.of()))
         .build();
+  }
+
+  /** No shard runs before the map is served, and its files would all seem to be left over. */
+  private Optional<ScrubReport> scrubs() {
+    ClusterMap map = wiring.layout().map();
+    if (!Formats.isServed(map) || (replicas.isEmpty() && !wiring.self.getWasStore())) {
+      return Optional.empty();
+    }
+    ScrubReport.Builder claimed =
+        ScrubReport.newBuilder()
+            .setRound(map.getPurgeRound())
+            .addAllShards(Receipts.shardsOf(wiring.self.getId(), map));
+    return Optional.of(
+        replicas.isPresent() ? replicas.get().scrubs(claimed) : formerStore.scrubs(claimed));
   }
 
   /** Lingers a moment, so that a request which caused the refusal still gets its answer. */

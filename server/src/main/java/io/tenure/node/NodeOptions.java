@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tenure.edge.http.OriginPolicy;
 import io.tenure.net.Sockets;
+import io.tenure.raft.FormerStore;
 import io.tenure.wire.Formats;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
@@ -152,6 +153,7 @@ final class NodeOptions {
         .setNewestFormat(Formats.NEWEST)
         .setAddress(address())
         .addAllRoles(EnumSet.copyOf(roles))
+        .setWasStore(!has(Role.STORE) && FormerStore.isIn(DataFolder.groupsIn(data)))
         .build();
   }
 

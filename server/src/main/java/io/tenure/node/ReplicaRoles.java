@@ -259,9 +259,10 @@ final class ReplicaRoles {
     return deadLetters.byShard();
   }
 
-  ScrubReport scrubs() {
+  ScrubReport scrubs(ScrubReport.Builder claimed) {
     Layout now = layout;
-    return replicas.scrubs(now::isOrWasShard, now.map().getPurgeRound());
+    return replicas.scrubs(
+        claimed, id -> id == Layout.MAP_GROUP || now.group(id).getKind() == Group.Kind.PARTITION);
   }
 
   List<Integer> catchingUp() {

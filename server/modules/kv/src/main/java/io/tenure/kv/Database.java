@@ -257,6 +257,10 @@ final class Database implements AutoCloseable {
     }
   }
 
+  List<String> filesInUse() {
+    return db.getLiveFilesMetaData().stream().map(it -> it.fileName().replace("/", "")).toList();
+  }
+
   StoredRuns runs() {
     return new StoredRuns(db);
   }

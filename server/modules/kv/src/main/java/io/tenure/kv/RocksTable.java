@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -281,6 +282,13 @@ public final class RocksTable implements Table, AutoCloseable {
   /** The scrub covers every commit so far. Any thread may call this. */
   public TableScrub beginScrub() {
     return new TableScrub(this, database, folder);
+  }
+
+  /** The names of the files that have its rows. There are none once it is closed. */
+  Set<String> filesInUse() {
+    Set<String> names = new HashSet<>();
+    scrubbing.start(() -> names.addAll(database.filesInUse()));
+    return names;
   }
 
   /** Gives false instead if the table is closed, or another of the node's is being rewritten. */

@@ -24,6 +24,7 @@ public final class TableScrub {
   private Set<String> oldFiles;
 
   private boolean hasMergedLasting;
+  private boolean hasEverMerged;
   private boolean isRewritten;
   private long rewritingNanos;
 
@@ -39,6 +40,11 @@ public final class TableScrub {
     if (oldFiles == null) {
       table.flushWithBuffers();
       oldFiles = filesWithKeys();
+    }
+    if (isRewritten && !Collections.disjoint(oldFiles, table.filesInUse())) {
+      // A flush or a sorted run had created that file before the merge, and added it afterwards.
+      isRewritten = false;
+      hasMergedLasting = false;
     }
     if (!isRewritten && table.openSnapshots().stream().noneMatch(olderSnapshots::contains)) {
       isRewritten = table.whileOpen(this::tryToRewrite);
@@ -59,8 +65,9 @@ public final class TableScrub {
     try {
       if (!hasMergedLasting) {
         // A merge that has ended since may have kept dead rows, and one that runs is in the way.
-        oldFiles.addAll(filesWithKeys());
+        oldFiles.addAll(hasEverMerged ? Set.of() : filesWithKeys());
         hasMergedLasting = database.runs().tryToMergeAll();
+        hasEverMerged |= hasMergedLasting;
       }
       if (!hasMergedLasting || !database.tryToMergeExpiring()) {
         return false;

@@ -3,6 +3,7 @@ package io.tenure.kv;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -112,6 +114,32 @@ class TableScrubTest {
 
     assertThat(filesWith(dead)).isEmpty();
     assertThat(table.get(bytes("r2-00007"))).isEqualTo(bytes(live));
+  }
+
+  /** Empty files stand in for those that a flush has begun, and they get their rows later. */
+  @Test
+  void aFileIsListedBeforeTheTableHasIt_itIsMergedToo() throws Exception {
+    table.putExpiring(bytes("r1"), bytes(live));
+    commit();
+    table.flushWithBuffers();
+    Path files = folder.resolve("table");
+    List<Path> begun =
+        IntStream.range(1, 40)
+            .mapToObj(it -> files.resolve("%06d.sst".formatted(it)))
+            .filter(Files::notExists)
+            .toList();
+    for (Path file : begun) {
+      Files.createFile(file);
+    }
+    TableScrub scrub = table.beginScrub();
+
+    assertThat(scrub.tryToFinish()).isFalse();
+    begun.stream().map(Path::toFile).filter(it -> it.length() == 0).forEach(File::delete);
+    assertThat(begun).anyMatch(Files::exists);
+
+    finish(scrub);
+    assertThat(begun).noneMatch(Files::exists);
+    assertThat(table.get(bytes("r1"))).isEqualTo(bytes(live));
   }
 
   private void commit() {

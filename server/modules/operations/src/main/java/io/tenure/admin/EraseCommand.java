@@ -40,6 +40,9 @@ public final class EraseCommand implements Callable<Integer> {
 
   private static final Duration POLL = Duration.ofMillis(500);
 
+  /** Longer than a failover, or than a hiccup of the archive's place. */
+  private static final Duration PATIENCE_WITH_OBSTACLES = Duration.ofSeconds(30);
+
   /** Messages are mostly delivered, and sockets closed, within these pauses. */
   private static final List<Duration> PAUSES_FOR_WORK =
       Stream.of(500, 1_000, 2_000, 4_000, 4_500).map(Duration::ofMillis).toList();
@@ -177,10 +180,13 @@ public final class EraseCommand implements Callable<Integer> {
   }
 
   private List<String> awaitEnd() throws Contact.Failure, InterruptedException {
+    long unblockedNanos = System.nanoTime();
     for (String said = ""; ; Thread.sleep(POLL)) {
       String json = contact.sendUntilAnswered("GET", "erasures/" + round, new byte[0]);
       ErasureStatus status = JsonMapper.shared().readValue(json, ErasureStatus.class);
-      if (status.waitingFor() == null) {
+      unblockedNanos = status.blocked() ? unblockedNanos : System.nanoTime();
+      if (status.waitingFor() == null
+          || System.nanoTime() - unblockedNanos > PATIENCE_WITH_OBSTACLES.toNanos()) {
         return status.unreached();
       } else if (!status.waitingFor().equals(said)) {
         said = status.waitingFor();
@@ -193,6 +199,7 @@ public final class EraseCommand implements Callable<Integer> {
     if (!unreached.isEmpty()) {
       System.out.println("This could not be reached:");
       unreached.forEach(it -> System.out.println("- " + it));
+      System.out.printf("To check again without a new erasure, run this with --id %s.%n", id);
     } else if (!noWait) {
       System.out.println("Erased from every store, and from the archive if there is one.");
     }

@@ -4,12 +4,13 @@ import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
 import io.tenure.wire.Jurisdiction;
-import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Overview;
 import io.tenure.wire.Overview.Sighting;
 import io.tenure.wire.PurgeReport;
+import io.tenure.wire.Receipts;
+import io.tenure.wire.Receipts.Lack;
 import io.tenure.wire.ScrubReport;
-import io.tenure.wire.Scrubs;
+import io.tenure.wire.Vitals;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -71,48 +72,133 @@ final class PurgeProgress {
     return statusOf(round, List.of());
   }
 
-  /** A store that has been quiet for only a moment is waited for. */
+  /** Only {@link Receipts} can say that it is over. A store that is briefly quiet is waited for. */
   private ErasureStatus statusOf(long round, List<String> allowedRegions) {
-    List<String> stores = Scrubs.stores(map).map(NodeInfo::getId).toList();
-    List<String> silent = stores.stream().filter(this::isSilent).toList();
+    var receipts = new Receipts(map, round, allowedRegions, this::vitalsOf);
+    if (receipts.areAllIn()) {
+      return new ErasureStatus(null, List.of(), /* blocked= */ false);
+    }
+    List<String> quiet = receipts.nodesThatLack(Lack.REPORT);
+    List<String> silent = quiet.stream().filter(this::isSilent).toList();
     List<String> busy =
-        stores.stream().filter(it -> !isSilent(it) && scrubsOf(it).getRound() < round).toList();
-    List<String> keeping =
-        Scrubs.stores(map)
-            .filter(it -> Scrubs.hasSetAsideOutside(allowedRegions, it, scrubsOf(it.getId())))
-            .map(NodeInfo::getId)
+        Stream.concat(
+                receipts.nodesThatLack(Lack.SCRUB).stream(),
+                quiet.stream().filter(it -> !isSilent(it)))
+            .sorted()
             .toList();
+    List<String> unreached = new ArrayList<>();
+    sentence(
+            "Silent stores may have old copies until they are back: %s. If one is gone for good, remove it and wipe its disk.",
+            silent)
+        .ifPresent(unreached::add);
+    sentence(
+            "Nodes have set folders aside, or have other files that no scrub covers, which ./tenure status names: %s.",
+            receipts.nodesThatLack(Lack.OTHER_FILES))
+        .ifPresent(unreached::add);
+    Optional<Wait> wait =
+        waitOfShards(round, receipts)
+            .or(() -> waitOfStores(busy))
+            .or(() -> waitOfArchive(receipts, silent, unreached));
+    if (wait.isEmpty() && unreached.isEmpty()) {
+      wait = Optional.of(new Wait("Every node has to be upgraded first.", List.of()));
+    }
+    wait.ifPresent(it -> unreached.addAll(it.obstacles));
     return new ErasureStatus(
-        waitOfShards(round)
-            .or(() -> sentence("Stores that are still rewriting their files: %s.", busy))
-            .orElse(null),
-        Stream.of(
-                sentence(
-                    "Silent stores may have old copies until they are back: %s. If one is gone for good, remove it and wipe its disk.",
-                    silent),
-                sentence(
-                    "Stores have set folders aside, which ./tenure status names: %s.", keeping))
-            .flatMap(Optional::stream)
-            .toList());
+        wait.map(Wait::sentence).orElse(null),
+        unreached,
+        wait.filter(it -> !it.obstacles.isEmpty()).isPresent());
   }
+
+  /** With obstacles, it is unlikely to end without an operator's help. */
+  private record Wait(String sentence, List<String> obstacles) {}
 
   private boolean isSilent(String node) {
     return !sightingOf(node).getAlive() && sightingOf(node).getSilentMillis() >= SILENT_MILLIS;
   }
 
-  private Optional<String> waitOfShards(long round) {
+  private Optional<Wait> waitOfShards(long round, Receipts receipts) {
+    List<Integer> archiving = shardsWithout(it -> it.getArchivedRound() >= round);
     if (map.getPurgeRound() < round) {
-      return Optional.of("An earlier purge, or a transfer of shares, has to end first.");
+      return Optional.of(
+          new Wait("An earlier purge, or a transfer of shares, has to end first.", leaderless()));
     } else if (map.getEndedPurgeRound() < round) {
       return Optional.of(
-          "Shards that are still dropping the results of keys: %s."
-              .formatted(someOf(shardsWithout(it -> it.getRound() >= round))));
-    } else if (map.getPurgesList().stream().anyMatch(it -> it.getRound() <= round)) {
+          new Wait(
+              "Shards that are still dropping the results of keys: %s."
+                  .formatted(someOf(shardsWithout(it -> it.getRound() >= round))),
+              leaderless()));
+    } else if (!receipts.hasLeftTheMap() && !archiving.isEmpty()) {
       return Optional.of(
-          "Shards that are still dropping history: %s."
-              .formatted(someOf(shardsWithout(it -> it.getArchivedRound() >= round))));
+          new Wait(
+              "Shards that are still dropping history: %s.".formatted(someOf(archiving)),
+              Stream.concat(leaderless().stream(), archiveTroublesOfLeadersOf(archiving))
+                  .toList()));
     }
     return Optional.empty();
+  }
+
+  private List<String> leaderless() {
+    List<Integer> shards =
+        shardsWithout(_ -> false).stream()
+            .filter(id -> sightings.values().stream().noneMatch(it -> leads(it, id)))
+            .toList();
+    return shards.isEmpty()
+        ? List.of()
+        : List.of(
+            "Shards have no leader, and the purge goes on once they have: %s."
+                .formatted(someOf(shards)));
+  }
+
+  private static boolean leads(Sighting node, int shard) {
+    return node.getLeadsList().contains(shard);
+  }
+
+  private Stream<String> archiveTroublesOfLeadersOf(List<Integer> shards) {
+    return sightings.values().stream()
+        .filter(node -> shards.stream().anyMatch(it -> leads(node, it)))
+        .flatMap(node -> node.getVitals().getArchiveTroublesList().stream())
+        .distinct()
+        .limit(Words.MOST_NAMED);
+  }
+
+  /** It is blocked only when no other store is left to wait for. */
+  private Optional<Wait> waitOfStores(List<String> busy) {
+    List<String> obstacles =
+        busy.stream().allMatch(this::hasStuckShard)
+            ? sentence(
+                    "Stores have replicas that are stuck, and that ./tenure status names: %s. Those are scrubbed once they have caught up.",
+                    busy)
+                .stream()
+                .toList()
+            : List.of();
+    return sentence("Stores that are still rewriting their files: %s.", busy)
+        .map(it -> new Wait(it, obstacles));
+  }
+
+  private boolean hasStuckShard(String node) {
+    return sightingOf(node).getVitals().getTroubledReplicasList().stream()
+        .anyMatch(it -> it.getStuck() && scrubsOf(node).getShardsList().contains(it.getGroup()));
+  }
+
+  /** The archive's last pass begins once every store has said that its old leaders have stopped. */
+  private Optional<Wait> waitOfArchive(
+      Receipts receipts, List<String> silent, List<String> unreached) {
+    if (receipts.hasLeftTheMap()) {
+      return Optional.empty();
+    } else if (!silent.isEmpty()) {
+      unreached.add("A silent store may yet write to the archive, which is purged again then.");
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Wait(
+            "The archive is being checked for files that were written late.",
+            Stream.concat(
+                    leaderless().stream(), archiveTroublesOfLeadersOf(shardsWithout(_ -> false)))
+                .toList()));
+  }
+
+  private Optional<Vitals> vitalsOf(String node) {
+    return Optional.of(sightingOf(node)).filter(Sighting::getAlive).map(Sighting::getVitals);
   }
 
   List<String> warnings() {
@@ -127,7 +213,7 @@ final class PurgeProgress {
       }
       if (scrubs.getSetAsideCount() > 0) {
         warnings.add(
-            ("%s has set aside %s. Such files may be the only copy of some writes, so erasure leaves"
+            ("%s has set aside %s, which no running replica uses. Such files may be the only copy of some writes, so erasure leaves"
                     + " them alone. Delete them once the group is sound and no write is missing.")
                 .formatted(node, Words.some(scrubs.getSetAsideList())));
       }

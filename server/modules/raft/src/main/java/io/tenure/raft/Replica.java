@@ -163,6 +163,7 @@ final class Replica {
     try {
       context.shared().migration().run(context.folder());
       Divergence.throwIfRecordedIn(context.folder());
+      ReplicaFolders.deleteUnfinishedCopiesIn(context.folder());
       engine = new Engine(context, latch, placement.get().timeouts().electionNanos());
       engine.start(placement.get().wantedVoters(), nonces.nextLong());
       member = new RunningReplica(engine, placement::get, nonces.nextLong());

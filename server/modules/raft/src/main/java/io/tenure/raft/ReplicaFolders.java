@@ -3,11 +3,15 @@ package io.tenure.raft;
 import io.tenure.kv.Folders;
 import io.tenure.raft.election.RestartGate;
 import io.tenure.raft.log.LogSurvey;
+import io.tenure.raft.log.NodeLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -26,8 +30,16 @@ record ReplicaFolders(Path root) {
   private static final String RETIRED = ".retired";
   private static final Pattern NAME = Pattern.compile("(\\d{1,9})(?:-(\\d{1,9}))?(\\.\\w+)?");
 
-  private static final Pattern SET_ASIDE =
-      Pattern.compile("(diverged|before-vouch)-.*|.*\\.(damaged|damaged_earlier|unreadable)");
+  /** What lies beside the replicas' folders, and has no rows or is cleared by their scrubs. */
+  private static final Set<String> NODES_OWN =
+      Set.of(NodeLog.FOLDER, "cluster", "cluster.next", "write-check", "native", "lost+found");
+
+  /** The same for what lies in a replica's folder. */
+  private static final Pattern REPLICAS_OWN =
+      Pattern.compile("table|log|checkpoints|incoming|meta|scrubbed|diverged|node-log-tag-.*");
+
+  /** Copies that a crash has cut short, and what was being deleted. Nothing takes them up again. */
+  private static final Pattern UNFINISHED = Pattern.compile("before-vouch|.*\\.(next|discarded)");
 
   record Key(int group, int number) {}
 
@@ -65,13 +77,47 @@ record ReplicaFolders(Path root) {
     }
   }
 
-  /** What salvage, a divergence or a vouch has kept for an operator. */
-  List<Path> setAside() throws IOException {
+  /** The replicas' folders, and all else that may have rows, whoever has put it here. */
+  List<Path> withRows() throws IOException {
     return Files.isDirectory(root)
-        ? Folders.list(root).stream()
-            .filter(folder -> SET_ASIDE.matcher(folder.getFileName().toString()).matches())
-            .toList()
+        ? Folders.list(root).stream().filter(it -> !isNodesOwn(it) && !isTombstone(it)).toList()
         : List.of();
+  }
+
+  static boolean isNodesOwn(Path entry) {
+    return NODES_OWN.contains(nameOf(entry));
+  }
+
+  /** Empty unless this is a replica's folder, or one that is being deleted. */
+  static Optional<Key> replicaIn(Path entry) {
+    Matcher name = NAME.matcher(nameOf(entry));
+    return name.matches() && (name.group(3) == null || name.group(3).equals(RETIRED))
+        ? Optional.of(keyOf(name))
+        : Optional.empty();
+  }
+
+  /** What a replica's folder has that its scrubs know nothing of. */
+  static List<Path> strangersIn(Path replica) throws IOException {
+    try {
+      return Folders.list(replica).stream()
+          .filter(it -> !REPLICAS_OWN.matcher(nameOf(it)).matches())
+          .toList();
+    } catch (NoSuchFileException _) {
+      return List.of();
+    }
+  }
+
+  /** The replica must not be running. */
+  static void deleteUnfinishedCopiesIn(Path replica) throws IOException {
+    for (Path entry : strangersIn(replica)) {
+      if (UNFINISHED.matcher(nameOf(entry)).matches()) {
+        Folders.delete(entry);
+      }
+    }
+  }
+
+  private static String nameOf(Path entry) {
+    return entry.getFileName().toString();
   }
 
   boolean isRetired(Key replica) {
@@ -130,7 +176,9 @@ record ReplicaFolders(Path root) {
 
   private static boolean isTombstone(Path folder) {
     try {
-      return folder.toString().endsWith(RETIRED) && Folders.list(folder).isEmpty();
+      return folder.toString().endsWith(RETIRED)
+          && Files.isDirectory(folder)
+          && Folders.list(folder).isEmpty();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -13,8 +13,10 @@ import io.tenure.wire.RaftMessage;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.ScrubReport;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
@@ -59,9 +62,12 @@ public final class Replicas implements Receiver, AutoCloseable {
   private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
   private final Map<Integer, CompletableFuture<Void>> removals = new HashMap<>();
   private final ReplicaFolders folders;
-  private final SetAsideFolders setAside;
+  private final DiskReceipt receipt;
   private final Map<Integer, Set<Integer>> numbersOnDisk = new HashMap<>();
   private boolean closed;
+
+  /** The node's log may have entries of deleted replicas in its files up to this one. */
+  private final AtomicLong logFileOfDeleted = new AtomicLong(-1);
 
   /**
    * Starts no replica yet.
@@ -103,7 +109,7 @@ public final class Replicas implements Receiver, AutoCloseable {
             new AtomicBoolean());
     folders = new ReplicaFolders(settings.folder());
     folders.list().forEach(this::noteOnDisk);
-    setAside = new SetAsideFolders(folders, background);
+    receipt = new DiskReceipt(folders.root(), background);
   }
 
   /**
@@ -154,7 +160,7 @@ public final class Replicas implements Receiver, AutoCloseable {
   private void delete(ReplicaFolders.Key key, long roundedTerm) {
     try {
       folders.retire(key, roundedTerm);
-      var _ = shared.log().retireFiles();
+      logFileOfDeleted.accumulateAndGet(shared.log().retireFiles(), Math::max);
     } catch (IOException e) {
       LOG.warn("Group {}: could not delete its files: {}", key.group(), e.toString());
     }
@@ -184,27 +190,80 @@ public final class Replicas implements Receiver, AutoCloseable {
   }
 
   /**
-   * What this disk may still have of the deleted data of these groups.
+   * What this disk may still have of deleted data, as of about the previous call. Every file counts
+   * that no running replica answers for.
    *
-   * @param round the latest that has begun, which a store without any of those groups has reached
+   * @param report has the latest round that has begun, which a store without a shard has reached
+   * @param hasOnlyNames says which groups have no users' data
    */
-  public synchronized ScrubReport scrubs(IntPredicate holdsUsersData, long round) {
-    ScrubReport.Builder report = ScrubReport.newBuilder().setRound(round);
-    numbersOnDisk.forEach(
-        (group, numbers) -> {
-          if (holdsUsersData.test(group) && !(numbers.isEmpty() && removal(group).isDone())) {
-            Replica replica = replicas.get(group);
-            ScrubMark mark =
-                replica != null && numbers.size() == 1 && removal(group).isDone()
-                    ? replica.lastScrub()
-                    : ScrubMark.UNKNOWN;
-            report.setRound(Math.min(report.getRound(), mark.round()));
-            if (mark.isOlderThan(shared.settings().eraseWithin())) {
-              report.addOverdueShards(group);
-            }
+  public synchronized ScrubReport scrubs(ScrubReport.Builder report, IntPredicate hasOnlyNames) {
+    Map<Path, ScrubMark> marks = marksByFolder(hasOnlyNames);
+    replicas.forEach(
+        (group, replica) -> {
+          if (!hasOnlyNames.test(group)
+              && replica.lastScrub().isOlderThan(shared.settings().eraseWithin())) {
+            report.addOverdueShards(group);
           }
         });
-    return report.addAllSetAside(setAside.names()).build();
+    marks.values().forEach(it -> report.setRound(Math.min(report.getRound(), it.round())));
+    Set<Integer> leaving = groupsBeingDeleted();
+    if (leaving.stream().anyMatch(it -> !hasOnlyNames.test(it))) {
+      report.clearRound();
+    }
+    return receipt.renew(report, claimed -> findUncovered(claimed, marks, leaving, hasOnlyNames));
+  }
+
+  /** Replicas come and go during the look, so it counts those from before it and from after it. */
+  private List<Path> findUncovered(
+      ScrubReport.Builder claimed,
+      Map<Path, ScrubMark> before,
+      Set<Integer> leaving,
+      IntPredicate hasOnlyNames)
+      throws IOException {
+    long logFile = logFileOfDeleted.get();
+    if (logFile >= 0 && !shared.log().areGoneThrough(logFile)) {
+      claimed.clearRound();
+    }
+    List<Path> found = new ArrayList<>(folders.withRows());
+    Map<Path, List<Path>> strangers = new HashMap<>();
+    for (Path replica : before.keySet()) {
+      strangers.put(replica, ReplicaFolders.strangersIn(replica));
+    }
+    leaving.addAll(groupsBeingDeleted());
+    Map<Path, ScrubMark> after = marksByFolder(hasOnlyNames);
+    found.removeIf(
+        entry ->
+            before.containsKey(entry)
+                || after.containsKey(entry)
+                || ReplicaFolders.replicaIn(entry).stream()
+                    .anyMatch(it -> hasOnlyNames.test(it.group()) || leaving.contains(it.group())));
+    // One without a mark may be putting a checkpoint in place, and claims nothing anyway.
+    strangers.keySet().removeIf(it -> !hasMark(before, it) || !hasMark(after, it));
+    strangers.values().forEach(found::addAll);
+    found.removeIf(Files::notExists);
+    return found;
+  }
+
+  private static boolean hasMark(Map<Path, ScrubMark> marks, Path replica) {
+    return !marks.getOrDefault(replica, ScrubMark.UNKNOWN).equals(ScrubMark.UNKNOWN);
+  }
+
+  private synchronized Map<Path, ScrubMark> marksByFolder(IntPredicate hasOnlyNames) {
+    Map<Path, ScrubMark> marks = new HashMap<>();
+    replicas.forEach(
+        (group, replica) -> {
+          if (!hasOnlyNames.test(group)) {
+            var key = new ReplicaFolders.Key(group, replica.number());
+            marks.put(folders.of(key), replica.lastScrub());
+          }
+        });
+    return marks;
+  }
+
+  private synchronized Set<Integer> groupsBeingDeleted() {
+    Set<Integer> groups = new HashSet<>(removals.keySet());
+    groups.removeIf(it -> removal(it).isDone());
+    return groups;
   }
 
   /** By group, the silent nodes that {@link #vouch} would give up. Blocks for a moment. */

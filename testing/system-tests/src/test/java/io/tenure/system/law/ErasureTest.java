@@ -179,7 +179,8 @@ class ErasureTest {
         Call.of("POST", "/v1/admin/erasures")
             .withBody(
                 "{\"id\": \"one\", \"objects\": [\"patient/%s\", \"patient/bob\"]}"
-                    .formatted(ann.name()));
+                    .formatted(ann.name()))
+            .withKey("unused");
     edge().insist(with("", ann, "consult"));
     edge().insist(with("", bob, "consult"));
     assertThat(edge().insist(erase).value().get("unfinished")).hasSize(2);

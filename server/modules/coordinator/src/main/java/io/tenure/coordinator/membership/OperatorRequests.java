@@ -106,13 +106,15 @@ public final class OperatorRequests {
       return map;
     }
     var duties = new Duties(map);
-    ClusterMap.Builder amended = map.toBuilder().clearNodes();
-    for (NodeInfo node : map.getNodesList()) {
+    ClusterMap.Builder amended = map.toBuilder();
+    for (int i = map.getNodesCount() - 1; i >= 0; i--) {
+      NodeInfo node = map.getNodes(i);
       Wish wish = wishes.get(node.getId());
-      if (wish != null && objectionTo(wish, layout, census).isEmpty()) {
-        amended.addNodes(node.toBuilder().setState(wish.getState()));
-      } else if (node.getState() != State.REMOVED || !duties.hasNone(node.getId())) {
-        amended.addNodes(node);
+      // Each is judged with those that have been granted before it.
+      if (wish != null && objectionTo(wish, new Layout(amended.build()), census).isEmpty()) {
+        amended.setNodes(i, node.toBuilder().setState(wish.getState()));
+      } else if (node.getState() == State.REMOVED && duties.hasNone(node.getId())) {
+        amended.removeNodes(i);
       }
     }
     wishes.clear();

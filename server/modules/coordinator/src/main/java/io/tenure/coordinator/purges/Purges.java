@@ -11,8 +11,8 @@ import io.tenure.wire.Jurisdiction;
 import io.tenure.wire.Jurisdiction.Stage;
 import io.tenure.wire.Purge;
 import io.tenure.wire.PurgeReport;
+import io.tenure.wire.Receipts;
 import io.tenure.wire.Report;
-import io.tenure.wire.Scrubs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -135,20 +135,12 @@ public final class Purges {
 
   /** A silent store may have a copy, and is waited for until it is back or removed. */
   private boolean isCleared(Jurisdiction.Builder jurisdiction) {
-    long round = jurisdiction.getPurgeRound();
-    return map.getPurgesList().stream().noneMatch(it -> it.getRound() <= round)
-        && Scrubs.stores(map)
-            .allMatch(
-                store ->
-                    census
-                        .freshReportOf(store.getId())
-                        .map(it -> it.getVitals().getScrubs())
-                        .filter(it -> it.getRound() >= round)
-                        .filter(
-                            it ->
-                                !Scrubs.hasSetAsideOutside(
-                                    jurisdiction.getRegionsList(), store, it))
-                        .isPresent());
+    return new Receipts(
+            map,
+            jurisdiction.getPurgeRound(),
+            jurisdiction.getRegionsList(),
+            node -> census.freshReportOf(node).map(Report::getVitals))
+        .areAllIn();
   }
 
   private Stream<Report> livingReports() {

@@ -18,6 +18,7 @@ import io.tenure.kv.RocksTable;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
+import io.tenure.wire.Jurisdiction;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Question;
 import io.tenure.wire.Report;
@@ -59,6 +60,21 @@ class OperatorRequestsTest {
     assertThat(wish("a1", REMOVED)).isEqualTo("a1 has not finished draining");
     changeGroup(map.getGroups(0).toBuilder().clearLeaving());
     assertThat(wish("a1", REMOVED)).isEqualTo(GRANTED);
+  }
+
+  @Test
+  void twoDrainsAreAskedForAtOnce_onlyOnePassesAJurisdictionThatNeedsEitherNode() {
+    Jurisdiction.Builder eu =
+        Jurisdiction.newBuilder().setName("eu").setPrefix("eu/").setStage(Jurisdiction.Stage.HOLDS);
+    map = map.toBuilder().addJurisdictions(eu.addAllRegions(List.of("a", "b", "c"))).build();
+    hearOnly("b1", "a1", "a2", "c1");
+
+    assertThat(ask("a1", DRAINING)).isEmpty();
+    assertThat(ask("a2", DRAINING)).isEmpty();
+    plan();
+
+    assertThat(map.getNodesList()).filteredOn(it -> it.getState() == DRAINING).hasSize(1);
+    assertThat(wish("a1", DRAINING) + wish("a2", DRAINING)).contains("fewer than three regions");
   }
 
   @Test

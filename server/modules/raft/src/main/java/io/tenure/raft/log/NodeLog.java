@@ -25,7 +25,7 @@ import java.util.function.Predicate;
  */
 public final class NodeLog implements AutoCloseable {
   /** It lies beside the replicas' folders. */
-  static final String FOLDER = "node-log";
+  public static final String FOLDER = "node-log";
 
   static final long LAP_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int LAP_BYTES = 16 << 20;
