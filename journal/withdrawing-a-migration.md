@@ -11,6 +11,6 @@ A migration that lacked its `WHERE` ran in some objects, and was rolled back. Th
 | `withdrawMigration(2, replacement)`, with the replacement optional | Chosen |
 
 The stored form is unchanged. A database stores the checksum of what it really ran, and a withdrawn number is not compared. So the wrong code, if it comes back, is refused by the databases that have had the replacement.
-The cost is that an edit of the replacement is not noticed.
+A database cannot notice an edit of the replacement, so [the deploy does](recorded-migrations.md).
 
 The error advises only the withdrawal, which changes no database that has had the number, and runs only the script that is already in the code.

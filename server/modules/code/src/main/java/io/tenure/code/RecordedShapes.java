@@ -57,11 +57,15 @@ final class RecordedShapes {
   /** Each name is that of a type, or the label of a place. */
   void forget(List<String> names) {
     for (String name : names) {
-      if (history.entries().stream().noneMatch(it -> isAmong(it, List.of(name)))) {
+      if (!has(name)) {
         throw new CodeRefused("the cluster has recorded no shape of " + name);
       }
     }
     save(history.without(it -> isAmong(it, names)));
+  }
+
+  boolean has(String name) {
+    return history.entries().stream().anyMatch(it -> isAmong(it, List.of(name)));
   }
 
   private static boolean mayHaveValues(Written earlier, ShapeOffer offer) {

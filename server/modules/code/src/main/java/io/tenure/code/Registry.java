@@ -30,7 +30,8 @@ import java.util.stream.IntStream;
  *
  * <p>It keeps the present deployment, the bundles which that names, and one further bundle that is
  * being uploaded. A piece is taken only if it has the hash that the deployer signed, so a stored
- * bundle never changes. It also keeps the {@link RecordedShapes}.
+ * bundle never changes. It also keeps the {@link RecordedShapes} and the {@link
+ * RecordedMigrations}.
  */
 public final class Registry implements ObjectType {
   /** The key of the row that has the {@link RecordedShapes}. */
@@ -117,6 +118,7 @@ public final class Registry implements ObjectType {
   private static ByteString admit(ShapeOffer offer, TurnState state) {
     if (offer.getDeployment() == present(state).getNumber()) {
       new RecordedShapes(state).admit(offer);
+      new RecordedMigrations(state).admitStart(offer);
     } else if (!offer.getIsDeployed()) {
       throw new CodeRefused("a deploy has come in between");
     }
@@ -124,7 +126,11 @@ public final class Registry implements ObjectType {
   }
 
   private static ByteString forget(ShapeOffer offer, TurnState state) {
-    new RecordedShapes(state).forget(offer.getForgottenList());
+    var migrations = new RecordedMigrations(state);
+    var shapes = new RecordedShapes(state);
+    List<String> names = offer.getForgottenList();
+    shapes.forget(names.stream().filter(it -> shapes.has(it) || !migrations.has(it)).toList());
+    migrations.forget(names);
     return ByteString.EMPTY;
   }
 
@@ -194,6 +200,7 @@ public final class Registry implements ObjectType {
           "another deploy has come in between. See ./tenure status, and try again");
     }
     new RecordedShapes(state).admit(signed.getShapes());
+    new RecordedMigrations(state).admitDeploy(signed.getShapes());
     deleteAllBut(kept, Deployments.kept(present), state);
     state.put(DEPLOYMENT, signed.toBuilder().clearShapes().build().toByteString());
     return ByteString.EMPTY;

@@ -56,6 +56,21 @@ class RecordedShapesTest {
   }
 
   @Test
+  void oneFieldGoesAndAnotherComes_thatMayBeARename_evenOverSeveralDeploys() {
+    accept(cells("balance", "owner"));
+
+    assertThat(verdictOn(cells("credit", "owner"))).contains("Keep the string 'balance'");
+    accept(cells("owner"));
+    assertThat(verdictOn(cells("credit", "owner"))).contains("--forget 'wallet.balance'");
+    accept(cells("credit", "owner").addForgotten("wallet.balance"), cells("credit", "owner", "a"));
+  }
+
+  @Test
+  void bothFieldsAreDeclaredBeforeTheFormerGoes_thatIsAccepted_andSoIsARollback() {
+    accept(cells("balance"), cells("balance", "credit"), cells("credit"), cells("balance"));
+  }
+
+  @Test
   void codeIsRefused_nothingOfItIsRecorded() {
     accept(cell("id:text"));
 
@@ -114,6 +129,15 @@ class RecordedShapesTest {
       shapes.put(shapes.size() + 1, table(type));
     }
     return offerOf(place(Place.Kind.CELL, types.length, shapes));
+  }
+
+  private static ShapeOffer.Builder cells(String... names) {
+    Map<Integer, List<Shape>> shapes = Map.of(1, table("id:text"));
+    List<Place> places =
+        List.of(names).stream()
+            .map(name -> new Place(Place.Language.JAVA, "wallet", Place.Kind.CELL, name, 1, shapes))
+            .toList();
+    return ShapeOffer.newBuilder().addShapes(ShapeBytes.of(places));
   }
 
   private static ShapeOffer.Builder message(int version, String arguments) {

@@ -13,6 +13,7 @@ import io.tenure.runtime.sandbox.OwnThreads;
 import io.tenure.runtime.shapes.Place;
 import io.tenure.runtime.values.DeclaredTypes;
 import io.tenure.runtime.values.ValueCodec;
+import io.tenure.wire.SqlMigration;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -61,6 +62,8 @@ public final class Application {
 
   /** Null until they are needed. */
   private List<Place> places;
+
+  private List<SqlMigration> migrationsOfJars = List.of();
 
   private volatile String digest = "";
 
@@ -194,12 +197,22 @@ public final class Application {
     if (places == null) {
       List<Place> found = new ArrayList<>();
       if (loader != null && !types.isEmpty()) {
-        found.addAll(JavaPlaces.of(loader.afresh(), this::inspectAllIn));
+        JavaPlaces.Found inJars = JavaPlaces.of(loader.afresh(), this::inspectAllIn);
+        found.addAll(inJars.places());
+        migrationsOfJars = inJars.migrations();
       }
       new TreeMap<>(scriptTypes).values().forEach(type -> found.addAll(type.places()));
       places = found.stream().distinct().toList();
     }
     return places;
+  }
+
+  /** The SQL migrations that its constructors declare. It throws as {@link #places} does. */
+  public synchronized List<SqlMigration> migrations() {
+    var _ = places();
+    List<SqlMigration> found = new ArrayList<>(migrationsOfJars);
+    scripts.forEach(script -> found.addAll(script.migrations()));
+    return found;
   }
 
   /**

@@ -9,12 +9,10 @@ import io.tenure.api.Json;
 import io.tenure.api.spi.ObjectContext;
 import io.tenure.runtime.fields.DeclaredFields;
 import io.tenure.runtime.fields.GuardedState;
-import io.tenure.runtime.outgoing.CallJournal;
-import io.tenure.runtime.outgoing.Outgoing;
+import io.tenure.wire.SqlMigration;
 import java.lang.reflect.Type;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ScheduledExecutorService;
 
@@ -27,6 +25,9 @@ final class FieldSurvey extends UserObject {
 
   private Optional<Throwable> failure = Optional.empty();
   private Optional<String> refusedCell = Optional.empty();
+
+  /** Null unless the constructor has asked for it. */
+  private SqlEngine.Database database;
 
   /** Runs the user's code on this thread. The object is named as "type/name". */
   FieldSurvey(UserType type, String object) {
@@ -51,6 +52,16 @@ final class FieldSurvey extends UserObject {
   /** Why a cell or its initial value cannot be stored, whatever the object's name and state. */
   Optional<String> refusedCell() {
     return refusedCell;
+  }
+
+  List<SqlMigration> migrations(String typeName) {
+    return database == null ? List.of() : database.rehearseMigrations(typeName);
+  }
+
+  @Override
+  public SqlEngine.Database sql() {
+    database = super.sql();
+    return database;
   }
 
   @Override
@@ -91,78 +102,11 @@ final class FieldSurvey extends UserObject {
 
   @Override
   public String startEffect(Effect effect) {
-    throw cannotWrite();
+    throw EmptyState.cannotWrite();
   }
 
   @Override
   public Outcome run(String method, Arguments arguments, TurnState state) {
     throw new UnsupportedOperationException("a survey serves no calls");
-  }
-
-  private static Violation cannotWrite() {
-    return new Violation("a constructor may not write");
-  }
-
-  private static final class EmptyState implements TurnState {
-    @Override
-    public ByteString get(ByteString key) {
-      return null;
-    }
-
-    @Override
-    public List<Map.Entry<ByteString, ByteString>> range(
-        ByteString from, ByteString to, int limit, boolean downwards) {
-      return List.of();
-    }
-
-    @Override
-    public long lastEvent() {
-      return 0;
-    }
-
-    @Override
-    public CallJournal callJournal() {
-      return new CallJournal();
-    }
-
-    @Override
-    public void put(ByteString key, ByteString value) {
-      throw cannotWrite();
-    }
-
-    @Override
-    public void delete(ByteString key) {
-      throw cannotWrite();
-    }
-
-    @Override
-    public void clear(ByteString from, ByteString to) {
-      throw cannotWrite();
-    }
-
-    @Override
-    public void deleteObject() {
-      throw cannotWrite();
-    }
-
-    @Override
-    public void dropEvents() {
-      throw cannotWrite();
-    }
-
-    @Override
-    public long emit(ByteString json) {
-      throw cannotWrite();
-    }
-
-    @Override
-    public void send(SocketOutput output) {
-      throw cannotWrite();
-    }
-
-    @Override
-    public void post(Outgoing item) {
-      throw cannotWrite();
-    }
   }
 }

@@ -9,6 +9,7 @@ import io.tenure.runtime.values.DeclaredTypes;
 import io.tenure.runtime.values.TypeShapes;
 import io.tenure.runtime.values.UnfitValue;
 import io.tenure.runtime.values.ValueCodec;
+import io.tenure.wire.SqlMigration;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
@@ -33,6 +34,8 @@ import java.util.function.Function;
  * initializers, so it is done in classes of their own, which are thrown away.
  */
 final class JavaPlaces {
+  record Found(List<Place> places, List<SqlMigration> migrations) {}
+
   private static final Duration TIME_LIMIT = Duration.ofSeconds(30);
 
   /** A name that suits a constructor which expects a number, too. */
@@ -41,6 +44,7 @@ final class JavaPlaces {
   private final JarLoader loader;
   private final DeclaredTypes types;
   private final List<Place> places = new ArrayList<>();
+  private final List<SqlMigration> migrations = new ArrayList<>();
 
   /** A method to which the code sends has its name here, even if it is given by a reference. */
   private final Set<String> texts = new HashSet<>();
@@ -58,14 +62,13 @@ final class JavaPlaces {
    * @param typesIn gives the types that a loader has, by their names
    * @throws ApplicationException if a cell or a declared default could never work
    */
-  static List<Place> of(
-      JarLoader loader, Function<JarLoader, SortedMap<String, UserType>> typesIn) {
+  static Found of(JarLoader loader, Function<JarLoader, SortedMap<String, UserType>> typesIn) {
     var task = new FutureTask<>(() -> new JavaPlaces(loader).find(typesIn.apply(loader)));
     Thread thread = Thread.ofPlatform().name("shapes").daemon().unstarted(task);
     thread.setContextClassLoader(loader);
     thread.start();
     try {
-      List<Place> found = task.get(TIME_LIMIT.toSeconds(), TimeUnit.SECONDS);
+      Found found = task.get(TIME_LIMIT.toSeconds(), TimeUnit.SECONDS);
       thread.join();
       return found;
     } catch (ExecutionException e) {
@@ -96,7 +99,7 @@ final class JavaPlaces {
     Application.forgetOldClasses();
   }
 
-  private List<Place> find(SortedMap<String, UserType> byName) throws IOException {
+  private Found find(SortedMap<String, UserType> byName) throws IOException {
     loader.forEachClassFile(this::scan);
     try {
       byName.forEach(this::addType);
@@ -104,7 +107,7 @@ final class JavaPlaces {
     } catch (UnfitValue e) {
       throw new ApplicationException(e.getMessage(), e);
     }
-    return List.copyOf(places);
+    return new Found(List.copyOf(places), List.copyOf(migrations));
   }
 
   private void scan(byte[] classFile) {
@@ -130,6 +133,7 @@ final class JavaPlaces {
       throw new ApplicationException(type.className() + ": " + survey.refusedCell().get());
     }
     places.addAll(survey.fields.places(name));
+    migrations.addAll(survey.migrations(name));
     for (String method : new TreeSet<>(type.methods())) {
       if (!type.readOnlyMethods().contains(method)) {
         List<Shape> shape = TypeShapes.ofArguments(types, type.method(method).parameters());

@@ -1,6 +1,8 @@
 package io.tenure.runtime;
 
+import io.tenure.wire.SqlMigration;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.ServiceLoader;
@@ -29,6 +31,9 @@ public interface ScriptCode {
 
   /** What the build found out: each type's methods, and JSON schemas of their values. */
   JsonNode manifest();
+
+  /** Runs its constructors in a process of its own, to learn which SQL migrations they declare. */
+  List<SqlMigration> migrations();
 
   /** Names all the types that are deployed with it. This comes before any turn. */
   void setSiblings(Map<String, Class<?>> javaTypes, Map<String, ObjectType> scriptTypes);

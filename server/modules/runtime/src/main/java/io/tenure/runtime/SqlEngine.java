@@ -3,7 +3,9 @@ package io.tenure.runtime;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Sql;
 import io.tenure.runtime.fields.GuardedState;
+import io.tenure.wire.SqlMigration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
 import java.util.ServiceLoader;
 
@@ -21,6 +23,12 @@ public interface SqlEngine {
   /** One object's database, with what the turn around the object's code needs of it. */
   interface Database extends Sql {
     void forgetMigrations();
+
+    /**
+     * Tries the declared migrations on an empty database, outside any turn, and describes them. One
+     * that fails even there can have run nowhere, and is left out with all that follow it.
+     */
+    List<SqlMigration> rehearseMigrations(String type);
 
     boolean hasWritten();
 

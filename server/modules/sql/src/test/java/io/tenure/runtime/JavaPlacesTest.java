@@ -9,6 +9,7 @@ import io.tenure.runtime.shapes.Place.Kind;
 import io.tenure.runtime.shapes.Shape;
 import io.tenure.runtime.shapes.Shape.IfAbsent;
 import io.tenure.runtime.shapes.ShapeHistory;
+import io.tenure.wire.SqlMigration;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -63,6 +64,9 @@ class JavaPlacesTest {
             tuple("bank", Kind.MESSAGE, "pass", 0),
             tuple("", Kind.EFFECT, "App$Notice", 1));
     assertThat(application.places().getFirst().shapes()).containsOnlyKeys(1, 2);
+    assertThat(application.migrations())
+        .extracting(SqlMigration::getType, SqlMigration::getVersion)
+        .containsExactly(tuple("bank", 1));
     assertThat(bankOf(application).call("made")).isEqualTo("1");
   }
 

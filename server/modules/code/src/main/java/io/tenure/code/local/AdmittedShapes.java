@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.tenure.code.Bundles;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.shapes.ShapeBytes;
+import io.tenure.wire.SqlMigration;
+import io.tenure.wire.SqlMigrationRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +25,7 @@ final class AdmittedShapes {
 
   private final Path file;
   private final Map<Application, ByteString> shapes = new WeakHashMap<>();
+  private final Map<Application, List<SqlMigration>> migrations = new WeakHashMap<>();
   private List<String> digests;
 
   AdmittedShapes(Path file) {
@@ -39,8 +42,12 @@ final class AdmittedShapes {
     return shapes.computeIfAbsent(application, it -> ShapeBytes.of(it.places()));
   }
 
+  List<SqlMigration> migrationsOf(Application application) {
+    return migrations.computeIfAbsent(application, Application::migrations);
+  }
+
   boolean includes(Application application) {
-    return shapesOf(application).isEmpty() || digests.contains(digestOf(application));
+    return contentOf(application).isEmpty() || digests.contains(digestOf(application));
   }
 
   void replaceWith(List<Application> admitted) {
@@ -57,6 +64,11 @@ final class AdmittedShapes {
   }
 
   private String digestOf(Application application) {
-    return HexFormat.of().formatHex(Bundles.sha256(shapesOf(application)).toByteArray());
+    return HexFormat.of().formatHex(Bundles.sha256(contentOf(application)).toByteArray());
+  }
+
+  private ByteString contentOf(Application application) {
+    var declared = SqlMigrationRecord.newBuilder().addAllMigrations(migrationsOf(application));
+    return shapesOf(application).concat(declared.build().toByteString());
   }
 }

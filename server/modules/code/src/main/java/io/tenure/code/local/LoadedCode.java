@@ -18,6 +18,7 @@ import io.tenure.wire.Deployment;
 import io.tenure.wire.RegistryCalls;
 import io.tenure.wire.ShapeOffer;
 import io.tenure.wire.SignedBundle;
+import io.tenure.wire.SqlMigration;
 import io.tenure.yjs.Yjs;
 import java.io.File;
 import java.io.IOException;
@@ -138,7 +139,23 @@ public final class LoadedCode implements CodeLoader {
     return CodeReply.Types.newBuilder()
         .addAllNames(application.typeNames())
         .setShapes(shapesOf(application))
+        .addAllMigrations(migrationsOf(application))
+        .addAllRunningMigrations(runningMigrations())
         .build();
+  }
+
+  private List<SqlMigration> runningMigrations() {
+    return present().deployment() == CodeVersion.UNADMITTED
+        ? List.of()
+        : running().stream().flatMap(it -> migrationsOf(it).stream()).toList();
+  }
+
+  private List<SqlMigration> migrationsOf(Application application) {
+    try {
+      return admitted.migrationsOf(application);
+    } catch (ApplicationException e) {
+      throw new CodeRefused(e.getMessage(), e);
+    }
   }
 
   private ByteString shapesOf(Application application) {
@@ -210,6 +227,7 @@ public final class LoadedCode implements CodeLoader {
     ShapeOffer offer =
         ShapeOffer.newBuilder()
             .addShapes(shapesOf(application))
+            .addAllMigrations(migrationsOf(application))
             .setDeployment(deployment.getNumber())
             .setIsDeployed(isDeployed)
             .build();

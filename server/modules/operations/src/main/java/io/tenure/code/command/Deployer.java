@@ -147,10 +147,17 @@ public final class Deployer {
   /** During a rollout the earlier code goes on writing, also to places that are empty so far. */
   private ShapeOffer offerFor(Deployment deployment, DeployReport report) {
     ShapeOffer.Builder offer = ShapeOffer.newBuilder().addAllForgotten(forgotten);
-    report.getHostsMap().values().stream()
-        .map(host -> host.getTypesList().getLast().getShapes())
+    List<CodeReply.Types> found =
+        report.getHostsMap().values().stream().map(host -> host.getTypesList().getLast()).toList();
+    found.stream().map(CodeReply.Types::getShapes).distinct().forEach(offer::addShapes);
+    found.stream()
+        .flatMap(it -> it.getMigrationsList().stream())
         .distinct()
-        .forEach(offer::addShapes);
+        .forEach(offer::addMigrations);
+    found.stream()
+        .flatMap(it -> it.getRunningMigrationsList().stream())
+        .distinct()
+        .forEach(offer::addRunningMigrations);
     return (deployment.getPercent() == 0 ? offer.setStored(report.getStored()) : offer).build();
   }
 

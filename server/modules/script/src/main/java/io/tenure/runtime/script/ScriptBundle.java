@@ -9,6 +9,7 @@ import io.tenure.runtime.ScriptCode;
 import io.tenure.runtime.shapes.Place;
 import io.tenure.runtime.shapes.ShapeBytes;
 import io.tenure.runtime.sql.TypeSql;
+import io.tenure.wire.SqlMigration;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -36,6 +37,7 @@ public final class ScriptBundle implements ScriptCode {
   private final Path file;
   private final ByteString code;
   private final JsonNode manifest;
+  private final NodeProgram program;
   private final Workers workers;
   private final EffectWorkers effects;
   private final Map<String, ScriptType> types = new TreeMap<>();
@@ -45,7 +47,7 @@ public final class ScriptBundle implements ScriptCode {
       throw new ApplicationException(file + " was built for a later release of Tenure");
     }
     var sql = new TypeSql(file.toString(), manifest.path("usesSql").asBoolean(false));
-    var program = NodeProgram.find(code);
+    this.program = NodeProgram.find(code);
     this.file = file;
     this.code = code;
     this.manifest = manifest;
@@ -108,6 +110,13 @@ public final class ScriptBundle implements ScriptCode {
     Map<String, ObjectType> others = new HashMap<>(scriptTypes);
     others.keySet().removeAll(types.keySet());
     types.values().forEach(type -> type.setSiblings(javaTypes, scriptTypes.keySet(), others));
+  }
+
+  @Override
+  public List<SqlMigration> migrations() {
+    return manifest.path("usesSql").asBoolean(false)
+        ? MigrationSurvey.of(types.values(), program)
+        : List.of();
   }
 
   @Override

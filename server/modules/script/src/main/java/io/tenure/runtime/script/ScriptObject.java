@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * An object whose code runs in a worker. Any worker can run its next turn, by constructing the
  * class afresh. The one that ran the last turn may still have the instance, with its plain fields.
  */
-sealed class ScriptObject extends UserObject permits KeptScriptObject {
+sealed class ScriptObject extends UserObject permits KeptScriptObject, MigrationSurvey {
   static final AtomicLong INSTANCE_NUMBERS = new AtomicLong();
 
   private final ScriptType type;

@@ -7,6 +7,10 @@ import io.tenure.runtime.scheduling.DeepThread;
 import java.lang.foreign.Arena;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * A connection to SQLite, which serves one {@link Database} at a time, on one thread at a time.
@@ -112,14 +116,39 @@ final class Connection {
   }
 
   SqlResult run(String text, Object[] values, int mostRows, boolean mayWrite) {
+    return visitFor(text, () -> runEach(text, values, mostRows, mayWrite));
+  }
+
+  /**
+   * Prepares each statement of a migration in turn. The handler gets it, and what would run it. A
+   * failure leaves the database half changed.
+   */
+  void forEachIn(String script, BiConsumer<Statement, Runnable> handler) {
+    Function<Statement, SqlResult> runner =
+        statement -> {
+          handler.accept(statement, () -> runOne(statement, NO_VALUES, 0, /* mayWrite= */ true));
+          return null;
+        };
+    var _ = visitFor(script, () -> statements.run(script, /* mayBeSeveral= */ true, runner));
+  }
+
+  /** For the handler of {@link #forEachIn}: why SQLite would refuse this statement just now. */
+  Optional<String> complaintAbout(String statement) {
+    try {
+      var _ = statements.run(statement, /* mayBeSeveral= */ false, _ -> null);
+      return Optional.empty();
+    } catch (SqlException e) {
+      return Optional.of(e.reason());
+    }
+  }
+
+  private SqlResult visitFor(String text, Supplier<SqlResult> work) {
     try (Visit visit = Visit.begin(this)) {
       try {
         if (handle == 0) {
           open();
         }
-        return json.isPossibleIn(text)
-            ? visit.onDeepStack(() -> runEach(text, values, mostRows, mayWrite))
-            : runEach(text, values, mostRows, mayWrite);
+        return json.isPossibleIn(text) ? visit.onDeepStack(work) : work.get();
       } finally {
         visit.throwIfFailed();
       }
@@ -130,19 +159,21 @@ final class Connection {
     return statements.run(
         text,
         /* mayBeSeveral= */ mostRows == 0 && values.length == 0,
-        statement -> {
-          if (!statement.isReadOnly) {
-            beginWriting(mayWrite);
-          } else if (statement.usesSavepoint) {
-            // Outside a transaction, releasing the first savepoint would commit.
-            beginTransaction();
-            hasUndoneWrites |= isWriting && statement.rollsBack;
-          }
-          // Nobody catches a migration's failure, and all of its pages are dropped.
-          return statement.isReadOnly || isForMigration
-              ? runBare(statement, values, mostRows)
-              : runOrUndo(statement, values, mostRows);
-        });
+        statement -> runOne(statement, values, mostRows, mayWrite));
+  }
+
+  private SqlResult runOne(Statement statement, Object[] values, int mostRows, boolean mayWrite) {
+    if (!statement.isReadOnly) {
+      beginWriting(mayWrite);
+    } else if (statement.usesSavepoint) {
+      // Outside a transaction, releasing the first savepoint would commit.
+      beginTransaction();
+      hasUndoneWrites |= isWriting && statement.rollsBack;
+    }
+    // Nobody catches a migration's failure, and all of its pages are dropped.
+    return statement.isReadOnly || isForMigration
+        ? runBare(statement, values, mostRows)
+        : runOrUndo(statement, values, mostRows);
   }
 
   private SqlResult runBare(Statement statement, Object[] values, int mostRows) {

@@ -100,7 +100,8 @@ final class ConnectionSetup {
   static void restrict(long handle, boolean isForMigration) {
     setLimits(handle);
     // SQLite can take an unknown name in double quotes for a text. Only migrations keep that, since
-    // one that relies on it can never be changed, and every new object runs it.
+    // one that relies on it can never be changed, and every new object runs it. See
+    // MigrationScript for what keeps that from doing harm.
     allowQuotedTexts(handle, isForMigration);
     protectShadowTables(handle, true);
     Sqlite.PROGRESS_HANDLER.call(handle, STEPS_PER_STOP_CHECK, STOP_CHECK, 0);

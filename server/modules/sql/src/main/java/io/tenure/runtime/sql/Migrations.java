@@ -2,11 +2,14 @@ package io.tenure.runtime.sql;
 
 import com.google.protobuf.ByteString;
 import io.tenure.api.SqlException;
+import io.tenure.runtime.EmptyState;
 import io.tenure.runtime.HostFault;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Violation;
+import io.tenure.wire.SqlMigration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -20,9 +23,7 @@ public final class Migrations {
     REPLACEMENT
   }
 
-  private record Script(String text, Kind kind) {}
-
-  private final List<Script> scripts;
+  private final List<MigrationScript> scripts;
   private final ByteString checksums;
   private final ByteString earlierChecksums;
   private final int leastVersion;
@@ -31,7 +32,10 @@ public final class Migrations {
   private volatile Migrations next;
 
   private Migrations(
-      List<Script> scripts, ByteString checksums, ByteString earlierChecksums, int leastVersion) {
+      List<MigrationScript> scripts,
+      ByteString checksums,
+      ByteString earlierChecksums,
+      int leastVersion) {
     this.scripts = scripts;
     this.checksums = checksums;
     this.earlierChecksums = earlierChecksums;
@@ -49,7 +53,7 @@ public final class Migrations {
           "SQL migrations count up from 1, so the next is %d, and not %d"
               .formatted(scripts.size() + 1, version));
     }
-    var script = new Script(text, kind);
+    var script = new MigrationScript(text, kind);
     Migrations known = next;
     if (known == null || !known.scripts.getLast().equals(script)) {
       known =
@@ -132,10 +136,7 @@ public final class Migrations {
         connection.run("PRAGMA user_version = 0", Connection.NO_VALUES, 0, /* mayWrite= */ true);
       }
       while (version < scripts.size()) {
-        Script script = scripts.get(version++);
-        if (script.kind() != Kind.REPLACEMENT || !script.text().isBlank()) {
-          connection.run(script.text(), Connection.NO_VALUES, 0, /* mayWrite= */ true);
-        }
+        scripts.get(version++).runOn(connection, database.isStored());
       }
       requireSoundForeignKeys(connection);
       connection.commit();
@@ -154,6 +155,33 @@ public final class Migrations {
     } finally {
       connection.close();
     }
+  }
+
+  /** See {@link io.tenure.runtime.SqlEngine.Database#rehearseMigrations}. */
+  List<SqlMigration> rehearse(String type, InstantSource clock) {
+    List<SqlMigration> sound = new ArrayList<>();
+    if (scripts.isEmpty() || SqliteLibrary.problem().isPresent()) {
+      return sound;
+    }
+    var connection = new Connection(/* isForMigration= */ true);
+    connection.attach(new Database(new EmptyState(), clock), clock);
+    try {
+      for (MigrationScript script : scripts) {
+        sound.add(
+            SqlMigration.newBuilder()
+                .setType(type)
+                .setVersion(sound.size() + 1)
+                .setChecksum(Checksums.ofTokens(script.text()))
+                .setIsReplacement(script.kind() == Kind.REPLACEMENT)
+                .setUnknownName(script.rehearseOn(connection).map(Limits::shorten).orElse(""))
+                .build());
+      }
+    } catch (SqlException | Violation _) {
+      // Its objects say why when they meet it.
+    } finally {
+      connection.close();
+    }
+    return sound;
   }
 
   private static void requireSoundForeignKeys(Connection connection) {

@@ -6,6 +6,7 @@ import io.tenure.runtime.SqlEngine;
 import io.tenure.runtime.UserObject;
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.fields.GuardedState;
+import io.tenure.wire.SqlMigration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
@@ -70,6 +71,11 @@ public final class ObjectSql implements SqlEngine.Database {
   @Override
   public void forgetMigrations() {
     migrations = type.noMigrations;
+  }
+
+  @Override
+  public List<SqlMigration> rehearseMigrations(String typeName) {
+    return migrations.rehearse(typeName, clock);
   }
 
   @Override

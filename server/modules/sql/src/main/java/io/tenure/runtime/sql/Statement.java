@@ -33,10 +33,10 @@ final class Statement {
   final boolean usesSavepoint;
 
   final boolean rollsBack;
+  final String text;
 
   private final Connection connection;
   private final long handle;
-  private final String text;
   private final int parameters;
   private List<String> columns;
 

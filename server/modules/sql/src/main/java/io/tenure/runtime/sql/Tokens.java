@@ -1,6 +1,8 @@
 package io.tenure.runtime.sql;
 
+import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -18,6 +20,11 @@ final class Tokens {
 
   static Stream<String> of(String sql) {
     return TOKEN.matcher(sql).results().map(MatchResult::group);
+  }
+
+  /** Keeps the white space. */
+  static String replace(String sql, UnaryOperator<String> change) {
+    return TOKEN.matcher(sql).replaceAll(it -> Matcher.quoteReplacement(change.apply(it.group())));
   }
 
   static boolean isComment(String token) {

@@ -37,6 +37,19 @@ public record Objection(Written earlier, String text) {
     return problem.map(it -> new Objection(earlier, titleOf(earlier) + ": " + it + "."));
   }
 
+  static Objection toRename(Written lost, List<Place> gained) {
+    Place likeliest =
+        gained.stream()
+            .filter(it -> it.kind() == lost.kind())
+            .findFirst()
+            .orElse(gained.getFirst());
+    return new Objection(
+        lost,
+        ("%s: it is gone, and the %s '%s' is new, which may be a rename. Keep the string '%s', which"
+                + " finds the data. Or declare both, and move the data in a method.")
+            .formatted(titleOf(lost), wordFor(likeliest.kind()), likeliest.name(), lost.name()));
+  }
+
   private static String titleOf(Written earlier) {
     return switch (earlier.kind()) {
       case CELL, MAP, LOG -> "The %s %s".formatted(wordFor(earlier.kind()), earlier.label());

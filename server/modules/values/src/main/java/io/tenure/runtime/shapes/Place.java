@@ -31,7 +31,11 @@ public record Place(
     EFFECT,
 
     /** The fields whose types a compiled package hides. Their shape is a digest of its code. */
-    PACKAGE
+    PACKAGE;
+
+    boolean isField() {
+      return this == CELL || this == MAP || this == LOG;
+    }
   }
 
   /** It decides how values are stored, and the words of advice. Kotlin counts as Java. */

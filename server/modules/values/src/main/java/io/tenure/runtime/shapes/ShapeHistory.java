@@ -1,10 +1,12 @@
 package io.tenure.runtime.shapes;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -18,13 +20,27 @@ public record ShapeHistory(List<Written> entries) {
   /** Says which earlier shapes the code may misread, or be unable to read. */
   public List<Objection> objectionsTo(List<Place> places) {
     Map<String, List<Written>> byLabel = entries.stream().collect(groupingBy(Written::label));
-    return places.stream()
-        .flatMap(
-            place -> {
-              String label = Written.labelOf(place.type(), place.kind(), place.name());
-              return objectionsTo(place, byLabel.getOrDefault(label, List.of()));
-            })
-        .toList();
+    Stream<Objection> toShapes =
+        places.stream()
+            .flatMap(place -> objectionsTo(place, byLabel.getOrDefault(labelOf(place), List.of())));
+    return Stream.concat(toShapes, possibleRenames(places, byLabel.keySet())).toList();
+  }
+
+  /** A field that is gone while a new one comes may be that one, whose values would be hidden. */
+  private Stream<Objection> possibleRenames(List<Place> places, Set<String> recorded) {
+    Set<String> declared = places.stream().map(ShapeHistory::labelOf).collect(toSet());
+    Map<String, List<Place>> gainedByType =
+        places.stream()
+            .filter(it -> it.kind().isField() && !recorded.contains(labelOf(it)))
+            .collect(groupingBy(Place::type));
+    return entries.stream()
+        .filter(it -> it.kind().isField() && !declared.contains(it.label()))
+        .filter(it -> gainedByType.containsKey(it.type()))
+        .map(lost -> Objection.toRename(lost, gainedByType.get(lost.type())));
+  }
+
+  private static String labelOf(Place place) {
+    return Written.labelOf(place.type(), place.kind(), place.name());
   }
 
   /**

@@ -1,0 +1,25 @@
+package io.tenure.runtime.script;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.runtime.Application;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(300)
+class MigrationSurveyTest {
+  @Test
+  void aBundleIsSurveyed_theMigrationsOfEachTypeAreFound()
+      throws IOException, InterruptedException {
+    var application = Application.load(List.of(Projects.build("../typescript/test/zoo")));
+    try {
+      assertThat(application.migrations())
+          .extracting(it -> it.getType() + it.getVersion() + (it.getIsReplacement() ? "-" : ""))
+          .contains("memo1", "notes1", "notes2-", "notes3-");
+    } finally {
+      application.retireScripts();
+    }
+  }
+}
