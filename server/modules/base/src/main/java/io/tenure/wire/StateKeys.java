@@ -81,6 +81,9 @@ public final class StateKeys {
   /** Its value is an {@link ErasureRecord}. */
   public static final ByteString ERASURE_RECORD = ByteString.copyFrom(new byte[] {(byte) 0xfd, 75});
 
+  /** The key of each {@link CallOfAlarm} is this and the key of that call. */
+  public static final ByteString CALL_OF_ALARM = ByteString.copyFrom(new byte[] {(byte) 0xfd, 76});
+
   /** Its value counts the closes of sockets. Every key after it is that of a recent close. */
   public static final ByteString CLOSED_SOCKETS = ByteString.copyFrom(new byte[] {(byte) 0xfe});
 

@@ -5,10 +5,12 @@ import io.tenure.runtime.TurnState;
 import io.tenure.runtime.alarms.AlarmTable;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * One turn for whichever of an object's alarms is due first when that turn starts.
@@ -109,10 +111,26 @@ public final class AlarmAttempt {
 
   /** It changes with each attempt that throws. */
   public String independentCallKey() {
-    return alarm.callKey().substring(hasChainedKeys() ? 1 : 0);
+    return independentCallKeyOf(alarm);
+  }
+
+  /** Those of the alarms whose turns have begun to call. */
+  public static Set<String> independentCallKeysIn(AlarmTable table) {
+    return table.dueAt(Long.MAX_VALUE).stream()
+        .filter(it -> !it.callKey().isEmpty())
+        .map(AlarmAttempt::independentCallKeyOf)
+        .collect(Collectors.toSet());
+  }
+
+  private static String independentCallKeyOf(AlarmTable.Entry alarm) {
+    return alarm.callKey().substring(hasChainedKeys(alarm) ? 1 : 0);
   }
 
   public boolean hasChainedKeys() {
+    return hasChainedKeys(alarm);
+  }
+
+  private static boolean hasChainedKeys(AlarmTable.Entry alarm) {
     return alarm.callKey().startsWith(CHAINED) || alarm.callKey().startsWith(NAMED);
   }
 

@@ -13,12 +13,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Tells the callees of a turn that they may drop its {@link KeptAnswers}, once the turn is durable.
- * That stays true, so it needs no lease. If the news is lost, the answers merely take up room.
+ * That stays true, so it needs no lease. It tries only for a while: see {@link SpentAnswers}.
  */
-final class AnswerRelease implements OutputGate.Output {
+public final class AnswerRelease implements OutputGate.Output {
   private static final int ATTEMPTS = 10;
   private static final int ATTEMPT_MILLIS = 9_000;
   private static final Duration PAUSE = Duration.ofSeconds(1);
@@ -27,7 +28,14 @@ final class AnswerRelease implements OutputGate.Output {
   private final String caller;
   private final Map<String, Set<String>> rowsByCallee = new LinkedHashMap<>(0);
 
-  AnswerRelease(TenancyView tenancy, String caller, List<KeyedCall> calls) {
+  private final Consumer<Boolean> then;
+  private int ended;
+  private boolean haveAllHeard = true;
+
+  /** In the end {@code then} hears whether every callee has dropped its answers. */
+  public AnswerRelease(
+      TenancyView tenancy, String caller, List<KeyedCall> calls, Consumer<Boolean> then) {
+    this.then = then;
     this.tenancy = tenancy;
     this.caller = caller;
     for (KeyedCall call : calls) {
@@ -70,9 +78,15 @@ final class AnswerRelease implements OutputGate.Output {
             () -> !tenancy.holdsMessages(),
             reply -> {
               Status status = reply.getStatus();
-              if (status != Status.OK && status != Status.UNKNOWN_METHOD && attemptsLeft > 1) {
+              boolean hasHeard = status == Status.OK || status == Status.UNKNOWN_METHOD;
+              if (!hasHeard && attemptsLeft > 1) {
                 Runnable again = () -> attempt(release, attemptsLeft - 1);
                 tenancy.context().loop().after(PAUSE.toNanos(), again);
+                return;
+              }
+              haveAllHeard &= hasHeard;
+              if (++ended == rowsByCallee.size()) {
+                then.accept(haveAllHeard);
               }
             });
   }

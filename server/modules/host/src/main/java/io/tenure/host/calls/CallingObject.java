@@ -5,6 +5,7 @@ import io.tenure.host.turn.HostedObject;
 import io.tenure.host.turn.Turn;
 import io.tenure.wire.Call;
 import io.tenure.wire.MessageId;
+import io.tenure.wire.OutboxItem;
 import java.util.function.Consumer;
 
 /** What a transaction needs of an object that takes part in it, as its root or as a callee. */
@@ -34,6 +35,9 @@ public interface CallingObject extends HostedObject {
 
   /** Writes the messages and effects that the turn has posted into the object's outbox. */
   void appendToOutbox(Turn turn);
+
+  /** Adds an item of the host's own. The turn must be able to read the outbox's head. */
+  void appendToOutbox(Turn turn, OutboxItem.Builder item);
 
   /** Queues a signal from the object to itself, whose reply nobody awaits. */
   void enqueueSignal(Call call);

@@ -6,6 +6,7 @@ import io.tenure.cluster.Context;
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.calls.legacy.PlainCalls;
 import io.tenure.host.turn.Messaging;
+import io.tenure.host.turn.OutboxRows;
 import io.tenure.host.turn.Turn;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
@@ -23,6 +24,7 @@ import io.tenure.wire.ListedStep;
 import io.tenure.wire.MessageId;
 import io.tenure.wire.Methods;
 import io.tenure.wire.ObjectOrigin;
+import io.tenure.wire.OutboxHead;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Signal;
 import io.tenure.wire.Status;
@@ -118,6 +120,10 @@ public final class CallingTurn {
   /** Null until all callees have voted in favour. */
   private CommitDecision decision;
 
+  /** As the open attempt has found it. Null unless the attempt may have answers to release. */
+  private OutboxHead outboxHead;
+
+  private boolean hasPostedSpentAnswers;
   private boolean hasTimedOutCall;
   private boolean hasOutlivedKey;
   private boolean hasSavedNotice;
@@ -172,6 +178,17 @@ public final class CallingTurn {
     return earlier == null
         ? null
         : new CallingTurn(activation, request, earlier, /* journal= */ null);
+  }
+
+  /**
+   * Comes before each further run, and reads what {@link #record} cannot.
+   *
+   * @throws TurnState.NotLoaded if a row has to be fetched first
+   */
+  public void prepareAgain(TurnState state) {
+    if (isOpen() && callsIndependently && isRoot() && request.isSavedWork()) {
+      outboxHead = new OutboxRows(state).head();
+    }
   }
 
   public CallJournal journal() {
@@ -682,6 +699,24 @@ public final class CallingTurn {
     if (request.isOverAfter(outcome)) {
       earlier.deleteRows(saved);
     }
+    if (isOpen() && isRoot() && request.isSavedWork()) {
+      recordAnswers(saved, outcome);
+    }
+  }
+
+  private void recordAnswers(Turn saved, Outcome outcome) {
+    var answers = new SpentAnswers(activation);
+    List<KeyedCall> spent = spentCalls(outcome);
+    if (!spent.isEmpty()) {
+      hasPostedSpentAnswers = outboxHead != null && answers.tryToPost(saved, outboxHead, spent);
+    } else if (request.alarm() != null) {
+      answers.noteCallsOfAlarm(
+          saved,
+          transaction.getRootKeys().getKey(),
+          transaction.getProgress().getKeyedCallsList().stream()
+              .filter(KeyedCall::hasFingerprint)
+              .toList());
+    }
   }
 
   private boolean hasPreparedCallees() {
@@ -698,21 +733,21 @@ public final class CallingTurn {
       messaging.transactions.increment();
     }
     CallProgress progress = transaction.getProgress();
-    if (request.isSavedWork()) {
-      releaseSpentAnswers(progress, request.isOverAfter(outcome));
+    List<KeyedCall> spent = request.isSavedWork() ? spentCalls(outcome) : List.of();
+    if (!spent.isEmpty() && !hasPostedSpentAnswers) {
+      activation.onceDurable(
+          new AnswerRelease(activation.tenancy(), activation.object(), spent, _ -> {}));
     }
     close(decision == null ? List.of() : progress.getStepsList());
   }
 
-  private void releaseSpentAnswers(CallProgress progress, boolean isOver) {
+  /** The calls that no later attempt repeats. */
+  private List<KeyedCall> spentCalls(Outcome outcome) {
+    boolean isOver = request.isOverAfter(outcome);
     boolean hasNewKeys = !request.independentKeys().equals(transaction.getRootKeys());
-    List<KeyedCall> spent =
-        progress.getKeyedCallsList().stream()
-            .filter(it -> isOver || (hasNewKeys && it.hasFingerprint()))
-            .toList();
-    if (!spent.isEmpty()) {
-      activation.onceDurable(new AnswerRelease(activation.tenancy(), activation.object(), spent));
-    }
+    return transaction.getProgress().getKeyedCallsList().stream()
+        .filter(it -> isOver || (hasNewKeys && it.hasFingerprint()))
+        .toList();
   }
 
   /**
@@ -787,6 +822,8 @@ public final class CallingTurn {
     call = null;
     ballot = null;
     decision = null;
+    outboxHead = null;
+    hasPostedSpentAnswers = false;
     isAborted = false;
     hasTimedOutCall = false;
     hasOutlivedKey = false;

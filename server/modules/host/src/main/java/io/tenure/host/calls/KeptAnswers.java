@@ -108,6 +108,11 @@ public final class KeptAnswers {
           .limit(MOST_RELEASED)
           .forEach(
               name -> {
+                KeyRecord row = name.length() == KEY_LENGTH ? read(turn, name) : null;
+                if (row != null && row.getIsContinued()) {
+                  // A caller whose call has timed out does not know the answer's size.
+                  turn.clear(rowOf(name + "."), rowOf(name + "/"));
+                }
                 turn.delete(rowOf(name));
                 EarlierAttempts.release(name, turn);
               });

@@ -6,6 +6,7 @@ import io.tenure.host.calls.CallingObject;
 import io.tenure.host.calls.CallingTurn;
 import io.tenure.host.calls.Decisions;
 import io.tenure.host.calls.Participant;
+import io.tenure.host.calls.SpentAnswers;
 import io.tenure.host.code.CodeVersion;
 import io.tenure.host.commit.OutputGate;
 import io.tenure.host.outbox.OutboxDispatcher;
@@ -27,6 +28,7 @@ import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Commit;
 import io.tenure.wire.DeadLetter;
 import io.tenure.wire.MessageId;
+import io.tenure.wire.OutboxItem;
 import io.tenure.wire.RegistryCalls;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Signal;
@@ -224,6 +226,11 @@ public final class Activation extends TimedResident
     outbox().append(turn);
   }
 
+  @Override
+  public void appendToOutbox(Turn turn, OutboxItem.Builder item) {
+    outbox().append(turn, item);
+  }
+
   boolean isOutboxAtStandstill() {
     return attached.outbox != null && attached.outbox.isAtStandstill();
   }
@@ -385,6 +392,9 @@ public final class Activation extends TimedResident
     assert live.isNext(commit) : "commits have the lease's epoch, and numbers without a gap";
     assert batch > tenancy.lastAppliedBatch() : "a new commit cannot be durable already";
     tenancy.shared.alarmTimers().committing(this, commit);
+    if (SpentAnswers.changesAlarms(commit)) {
+      new SpentAnswers(this).alarmsChange(live.newTurn());
+    }
     if (attached.outbox != null) {
       attached.outbox.committing(commit);
     }

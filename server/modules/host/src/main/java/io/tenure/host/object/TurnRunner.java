@@ -273,6 +273,8 @@ final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         && !request.isReadOnly()
         && request.mayHaveEarlierCalls()) {
       request.setCalls(CallingTurn.resumed(activation, request, turn));
+    } else if (request.calls() != null) {
+      request.calls().prepareAgain(turn);
     }
     return start;
   }

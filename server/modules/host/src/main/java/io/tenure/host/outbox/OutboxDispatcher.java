@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.flow.BackgroundWindow;
+import io.tenure.host.calls.SpentAnswers;
 import io.tenure.host.turn.Cancellations;
 import io.tenure.host.turn.Messaging;
 import io.tenure.host.turn.OutboxAllowance;
@@ -67,6 +68,7 @@ public final class OutboxDispatcher {
 
   private final OutboxOwner activation;
   private final EffectRunner effects;
+  private final Releases releases;
   private final ItemWindows itemWindows;
   private final Map<String, Channel> channels = new HashMap<>();
 
@@ -107,6 +109,7 @@ public final class OutboxDispatcher {
     this.messaging = activation.tenancy().messaging();
 
     this.effects = new EffectRunner(this);
+    this.releases = new Releases(this, activation.tenancy());
     this.itemWindows = new ItemWindows(messaging::hasRoomForItems);
     this.progressNanos = context.nanoTime();
     this.changedNanos = progressNanos;
@@ -157,7 +160,7 @@ public final class OutboxDispatcher {
         .anyMatch(ParkedLetters::includes);
   }
 
-  void append(Turn turn, OutboxItem.Builder row) {
+  public void append(Turn turn, OutboxItem.Builder row) {
     row.setHasChainedKeys(true).setHasNamedKeys(true);
     wakeMillis = new OutboxRows(turn).append(row, epoch(), nextWakeMillis());
     changedNanos = context.nanoTime();
@@ -383,6 +386,7 @@ public final class OutboxDispatcher {
     }
     effects.tick();
     deadLetters.tick();
+    releases.tick();
     context.loop().after(TICK.toNanos(), this::tick);
   }
 
@@ -410,6 +414,10 @@ public final class OutboxDispatcher {
 
   long shardMillis() {
     return activation.shardMillis();
+  }
+
+  private static boolean isMessage(OutboxItem item) {
+    return !item.getReceiver().isEmpty() && !SpentAnswers.areIn(item);
   }
 
   /** A client chose the names, so they must not be able to start a line of the log. */
@@ -447,7 +455,7 @@ public final class OutboxDispatcher {
       List<OutboxItem> items = rows.items(first - 1, end, limit);
       Map<String, ChannelPosition> positions = new HashMap<>();
       for (OutboxItem item : items) {
-        if (!item.getReceiver().isEmpty() && !channels.containsKey(item.getReceiver())) {
+        if (isMessage(item) && !channels.containsKey(item.getReceiver())) {
           positions.computeIfAbsent(item.getReceiver(), rows::sentTo);
         }
       }
@@ -476,7 +484,7 @@ public final class OutboxDispatcher {
 
       for (OutboxItem item : read) {
         count(item, 1);
-        if (!item.getReceiver().isEmpty()) {
+        if (isMessage(item)) {
           channels
               .computeIfAbsent(
                   item.getReceiver(),
@@ -520,6 +528,8 @@ public final class OutboxDispatcher {
       for (OutboxItem item : read) {
         if (ParkedLetters.includes(item)) {
           deadLetters.addParked(item);
+        } else if (SpentAnswers.areIn(item)) {
+          releases.add(item);
         } else if (item.getReceiver().isEmpty()) {
           effects.add(item);
         } else if (channels.containsKey(item.getReceiver())) {

@@ -29,6 +29,8 @@ import java.util.Map;
  * f7 to f9     see TransactionRows
  * fa           see DeadLetterRows
  * fd 08        see StepRows
+ * fd 4b        see Erasure
+ * fd 4c        see SpentAnswers
  * </pre>
  *
  * <p>All of them outlive the object's deletion. Any read may throw {@link TurnState.NotLoaded}.
@@ -122,6 +124,13 @@ public record OutboxRows(TurnState state) {
 
   public void putHead(OutboxHead.Builder head) {
     state.put(StateKeys.OUTBOX_HEAD, head.build().toByteString());
+  }
+
+  /** Lets a turn that cannot read append to the outbox that had this head when the turn began. */
+  public void putHeadUnlessWritten(OutboxHead found) {
+    if (!(state instanceof Turn turn) || turn.writtenValueOf(StateKeys.OUTBOX_HEAD) == null) {
+      putHead(found.toBuilder());
+    }
   }
 
   public ChannelPosition sentTo(String receiver) {
