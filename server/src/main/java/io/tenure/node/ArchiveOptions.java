@@ -18,6 +18,7 @@ import picocli.CommandLine.Option;
 /** What an operator can set about the cluster's history. */
 final class ArchiveOptions implements ArchiveSettings {
   private static final String ANY = "*";
+  private static final String NONE = "none";
 
   // Lets any moment be restored, and feeds changes. Off because it needs a place that all stores
   // can reach. Give it to every store of a cluster whose data matters. See journal/history.md.
@@ -26,7 +27,8 @@ final class ArchiveOptions implements ArchiveSettings {
       paramLabel = "PLACE",
       description =
           "Store: keep the cluster's history in this folder, which all stores share, or at"
-              + " s3://BUCKET/PREFIX. Any node: serve the feed of changes from there.")
+              + " s3://BUCKET/PREFIX. Any node: serve the feed of changes from there. With 'none'"
+              + " on every store, a cluster that had an archive keeps no more history.")
   private String name;
 
   @Option(
@@ -60,7 +62,10 @@ final class ArchiveOptions implements ArchiveSettings {
     require(keep.toDays() <= 36_500, "--archive-keep must be at most 36500d");
     require(mostWaitingBytes > 0, "--archive-waiting-bytes must be positive");
     try {
-      S3Options.check(Stream.concat(Stream.ofNullable(name), namesOf.values().stream()).toList());
+      S3Options.check(
+          Stream.concat(Stream.ofNullable(name), namesOf.values().stream())
+              .filter(it -> !it.equals(NONE))
+              .toList());
     } catch (BackupException e) {
       throw new IllegalArgumentException("--archive: " + e.getMessage(), e);
     }
@@ -68,10 +73,28 @@ final class ArchiveOptions implements ArchiveSettings {
 
   @Override
   public Optional<Place> placeOf(String jurisdiction) {
-    String shared = namesOf.containsKey(ANY) ? namesOf.get(ANY) + "/" + jurisdiction : null;
-    return Optional.ofNullable(
-            jurisdiction.isEmpty() ? name : namesOf.getOrDefault(jurisdiction, shared))
-        .map(it -> places.computeIfAbsent(jurisdiction, _ -> new Place(it, jurisdiction, s3)));
+    return nameOf(jurisdiction)
+        .filter(it -> !it.equals(NONE))
+        .map(
+            it ->
+                places.computeIfAbsent(
+                    jurisdiction,
+                    _ -> new Place(() -> s3.open(it, jurisdiction, /* isPatient= */ false))));
+  }
+
+  @Override
+  public boolean declines(String jurisdiction) {
+    return NONE.equals(nameOf(jurisdiction).orElse(name));
+  }
+
+  private Optional<String> nameOf(String jurisdiction) {
+    return jurisdiction.isEmpty()
+        ? Optional.ofNullable(name)
+        : Optional.ofNullable(namesOf.get(jurisdiction))
+            .or(
+                () ->
+                    Optional.ofNullable(namesOf.get(ANY))
+                        .map(it -> it.equals(NONE) ? it : it + "/" + jurisdiction));
   }
 
   @Override

@@ -26,7 +26,6 @@ import io.tenure.wire.ClusterMap;
 import io.tenure.wire.DeadLetterCount;
 import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
-import io.tenure.wire.Jurisdictions;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.ReplicaTrouble;
 import io.tenure.wire.Report;
@@ -40,7 +39,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 
 /** The store and coordinator roles: this node's replicas, kept in step with the cluster map. */
 final class ReplicaRoles {
@@ -200,44 +198,20 @@ final class ReplicaRoles {
           parts -> new Partition(parts, id -> layout.isOrWasShard(id), () -> homeBytesPerPartition);
       case SHARD ->
           parts ->
-              withArchive(
-                  group,
-                  new Shard(
-                          parts,
-                          options.store.keyWindow,
-                          () -> leaseBytesPerShard,
-                          (object, isUsable) -> layout.crew(parts.group()).choose(object, isUsable),
-                          new MappedGroups(() -> layout))
-                      .limitingCopies(() -> copyLimits));
+              new Shard(
+                      parts,
+                      options.store.keyWindow,
+                      () -> leaseBytesPerShard,
+                      (object, isUsable) -> layout.crew(parts.group()).choose(object, isUsable),
+                      new MappedGroups(() -> layout))
+                  .limitingCopies(() -> copyLimits)
+                  .archivingTo(archivers);
       case UNRECOGNIZED -> throw new IllegalStateException("a group of a later version");
     };
   }
 
-  private Shard withArchive(Group group, Shard shard) {
-    return options.archive.placeOf(group.getJurisdiction()).isPresent()
-        ? shard.archivingTo(archivers)
-        : shard;
-  }
-
   Vitals archiveVitals() {
-    boolean hasArchive = options.archive.placeOf(Jurisdictions.NONE).isPresent();
-    Stream<String> unplaced =
-        layout.groups(Group.Kind.SHARD).stream()
-            .filter(
-                it ->
-                    hasArchive
-                        && holds(it)
-                        && options.archive.placeOf(it.getJurisdiction()).isEmpty())
-            .map(Group::getJurisdiction)
-            .distinct()
-            .map(
-                it ->
-                    "%1$s keeps no history of jurisdiction %2$s. Give it --archive-of %2$s=PLACE."
-                        .formatted(options.id, it));
-    return Vitals.newBuilder()
-        .setHasArchive(hasArchive)
-        .addAllArchiveTroubles(Stream.concat(archivers.troubles().stream(), unplaced).toList())
-        .build();
+    return archivers.vitals();
   }
 
   List<Report.Led> led() {

@@ -1,5 +1,7 @@
 package io.tenure.coordinator;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.cluster.Cadence;
@@ -9,6 +11,7 @@ import io.tenure.cluster.ReportCheck;
 import io.tenure.coordinator.membership.Census;
 import io.tenure.coordinator.membership.Inquiry;
 import io.tenure.coordinator.membership.OperatorRequests;
+import io.tenure.coordinator.purges.ArchivePlanner;
 import io.tenure.coordinator.purges.PurgeWishes;
 import io.tenure.group.Leadership;
 import io.tenure.group.Machine;
@@ -179,10 +182,17 @@ public final class Coordinator implements Machine {
     if (next.equals(layout.map())) {
       proposedVersion = 0;
     } else {
+      next = ArchivePlanner.withNewShardsDated(layout.map(), next, earliestWallNanos());
       proposedVersion = version() + 1;
       ClusterMap numbered = next.toBuilder().setVersion(proposedVersion).build();
       parts.log().propose(MapChanges.between(bytes, numbered).toByteString());
     }
+  }
+
+  /** No one replica's clock can make this late. */
+  private long earliestWallNanos() {
+    return MILLISECONDS.toNanos(
+        parts.log().peersWallMillis().stream().reduce(parts.loop().wallMillis(), Math::min));
   }
 
   private void proposeWhole(ClusterMap map) {

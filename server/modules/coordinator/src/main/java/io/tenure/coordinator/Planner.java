@@ -22,6 +22,7 @@ import io.tenure.coordinator.placement.Relief;
 import io.tenure.coordinator.placement.ShardTraffic;
 import io.tenure.coordinator.placement.Staffing;
 import io.tenure.coordinator.placement.StalledMoves;
+import io.tenure.coordinator.purges.ArchivePlanner;
 import io.tenure.coordinator.purges.Purges;
 import io.tenure.coordinator.shares.SharePlanner;
 import io.tenure.wire.ClusterMap;
@@ -87,6 +88,7 @@ public final class Planner {
       // No other group runs yet, and the earlier release may still have to go on from this map.
       return map.build();
     }
+    new ArchivePlanner(map, census).advance();
     map.setFailureTimeoutMillis((int) policy.failureTimeout().toMillis());
     map.getGroupsBuilderList().forEach(ReplicaNumbers::update);
     distances.note(map, census);

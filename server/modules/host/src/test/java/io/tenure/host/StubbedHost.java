@@ -107,6 +107,9 @@ public final class StubbedHost {
   /** Batches queue for the shard's link, unless this is 0. */
   public long shardBytesPerSecond;
 
+  /** What the shard says while its archive is behind. */
+  public long allowedBytesPerSecond;
+
   /** For a shard whose commits take a longer way, and do not queue. */
   public Duration extraCommitTime = Duration.ZERO;
 
@@ -329,6 +332,7 @@ public final class StubbedHost {
             .setTenancy(TENANCY)
             .setNumber(batch.getNumber())
             .setIndex(batch.getNumber())
+            .setAllowedBytesPerSecond(allowedBytesPerSecond)
             .setVerdict(BatchResult.Verdict.APPLIED);
     for (Operation operation : othersIn(batch)) {
       if (operation.hasClaim() && (claimsLose || operation.getClaim().getInheritedEpoch() == 0)) {

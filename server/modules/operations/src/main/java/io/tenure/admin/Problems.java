@@ -54,6 +54,10 @@ final class Problems {
     DifferingJars.among(this.nodes).ifPresent(warnings::add);
   }
 
+  void addFailure(String failure) {
+    failures.add(failure);
+  }
+
   void addWarning(String warning) {
     warnings.add(warning);
   }

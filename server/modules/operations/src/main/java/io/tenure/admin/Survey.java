@@ -88,7 +88,7 @@ final class Survey {
           .map(Survey::describeSecondCopy)
           .forEach(problems::addWarning);
     }
-    ArchiveWarnings.of(map, sightings.values()).forEach(problems::addWarning);
+    ArchiveWarnings.addTo(problems, map, sightings.values());
     purges.warnings().forEach(problems::addWarning);
     jurisdictions.stream()
         .filter(it -> !it.holds())

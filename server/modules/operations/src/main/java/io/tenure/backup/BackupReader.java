@@ -9,6 +9,7 @@ import io.tenure.backup.storage.BackupStorage;
 import io.tenure.store.shard.backups.MovedObjects;
 import io.tenure.wire.ExportPage;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
@@ -90,6 +91,26 @@ public final class BackupReader {
               visitor.visit(file.source(), page);
               return ChunkWriter.objectsIn(page);
             });
+    requireCount(objects, sources);
+  }
+
+  /** As {@link #forEachPage}, but in the order of the rows, and on this thread. */
+  public void forEachPageInOrder(Source source, Pipeline.Taker<ExportPage> taker)
+      throws BackupException, IOException, InterruptedException {
+    List<Long> objects = new ArrayList<>();
+    Pipeline.forEachResult(
+        source.chunks(),
+        FILES_AT_ONCE,
+        chunk -> read(source, chunk),
+        page -> {
+          taker.take(page);
+          objects.add(ChunkWriter.objectsIn(page));
+        });
+    requireCount(objects, List.of(source));
+  }
+
+  private static void requireCount(List<Long> objects, List<Source> sources)
+      throws BackupException {
     if (objects.stream().mapToLong(Long::longValue).sum()
         != sources.stream().mapToLong(Source::objects).sum()) {
       throw BackupException.damaged(Manifest.FILE, "counts other objects than its files hold");

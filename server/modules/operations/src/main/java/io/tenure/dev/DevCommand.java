@@ -183,7 +183,7 @@ public final class DevCommand implements Callable<Integer> {
     DevFolder folder = data == null ? app.defaultFolder(root) : new DevFolder(data);
     if (flags.stream().noneMatch(flag -> flag.matches("--archive(=.*)?"))) {
       Optional<String> place = archiveIn(folder);
-      place.ifPresent(it -> flags.add("--archive=" + it));
+      flags.add("--archive=" + place.orElse("none"));
       place.ifPresent(it -> flags.add("--archive-of=*=" + it.replaceAll("/+$", "") + "-of"));
     }
     classCache = new ClassCache(root, NodeCommands.jarIn(root), folder.scratch(), jvmOptions);

@@ -59,6 +59,7 @@ public final class CommitStream {
    */
   private final Window window = new Window(BATCH_BYTES, WINDOW_BYTES);
 
+  private final Allowance allowance = new Allowance();
   private final double targetDelayNanos;
 
   /** Like the tenancy's length, it does not follow later changes of the cluster's setting. */
@@ -151,7 +152,9 @@ public final class CommitStream {
   }
 
   public boolean hasRoom() {
-    if (window.unanswered() < BATCH_BYTES) {
+    if (allowance.isOverdrawn()) {
+      return false;
+    } else if (window.unanswered() < BATCH_BYTES) {
       return true;
     }
     // The window learns only from answers, and a shard that has stalled gives none.
@@ -205,6 +208,11 @@ public final class CommitStream {
   /** Sends no further batch, since one would renew the tenancy that is being ended. */
   public void close() {
     openIsAwaited = false;
+  }
+
+  /** The shard's archive is behind, unless this is 0. */
+  public void keepTo(long bytesPerSecond) {
+    allowance.set(bytesPerSecond, context.nanoTime());
   }
 
   public void keepBeat(long periodNanos) {
@@ -306,6 +314,7 @@ public final class CommitStream {
     var now = new SendTime(lastSealedNanos, context.loop().wallMillis());
     inFlight.add(new Sent(batch, now));
     window.sent(batch.getSerializedSize());
+    allowance.spend(lastBytes);
     send(batch);
   }
 

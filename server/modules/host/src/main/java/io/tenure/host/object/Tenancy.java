@@ -310,6 +310,7 @@ public final class Tenancy implements TenancyView {
   /** The shard has applied the oldest batch in flight. */
   public void applied(BatchResult result) {
     stream.keepBeat(result.getBeatNanos());
+    stream.keepTo(result.getAllowedBytesPerSecond());
     clock.renewed(stream.applied(result.getLeaderNanos()));
     lastResult = result;
     oldestFreshKeyMillis =

@@ -43,4 +43,20 @@ class CommitStreamTest {
     assertThat(statuses).hasSize(CALLS).containsOnly(Status.OK);
     assertThat(host.slowestBatch).isLessThan(Duration.ofSeconds(1));
   }
+
+  @Test
+  void theShardsArchiveIsBehind_callsRunAtTheRateThatItAllows() {
+    host.allowedBytesPerSecond = 500_000;
+
+    for (int i = 0; i < CALLS; i++) {
+      Call.Builder call = Call.newBuilder().setObject("chat/" + i).setMethod("post");
+      host.take(call.setShard(StubbedHost.SHARD).setArguments(POST).build());
+      loop.runFor(30);
+    }
+    assertThat(statuses).hasSizeBetween(5, CALLS / 2);
+
+    host.allowedBytesPerSecond = 0;
+    loop.runFor(2000);
+    assertThat(statuses).hasSize(CALLS).containsOnly(Status.OK);
+  }
 }

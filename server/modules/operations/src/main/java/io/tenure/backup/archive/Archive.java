@@ -1,7 +1,12 @@
 package io.tenure.backup.archive;
 
+import static java.util.Comparator.comparingLong;
+
 import io.tenure.backup.BackupException;
 import io.tenure.backup.Parallel;
+import io.tenure.backup.archive.Timeline.Cause;
+import io.tenure.backup.archive.Timeline.Lacking;
+import io.tenure.backup.archive.Timeline.Stretch;
 import io.tenure.backup.storage.BackupStorage;
 import io.tenure.wire.KnownShards;
 import java.io.IOException;
@@ -9,11 +14,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * One cluster's history. It lies in a folder that has the cluster's id for its name, so a cluster
@@ -150,15 +155,23 @@ public final class Archive {
     return all;
   }
 
-  /** The jurisdictions whose history lies in places that were not given. One may be empty. */
-  Set<String> placesNotGiven() throws BackupException, IOException {
-    return roster().elsewhere();
+  /**
+   * The jurisdictions that existed at this time, and whose history lies in places that were not
+   * given. One may be empty.
+   */
+  List<String> placesNotGiven(long time) throws BackupException, IOException {
+    Roster roster = roster();
+    return roster.elsewhere().stream()
+        .filter(it -> time >= roster.declared().getOrDefault(it, Long.MIN_VALUE))
+        .toList();
   }
 
   /** For a command that goes by only some of the cluster's objects for that reason. */
   public Optional<String> noteOnPlacesNotGiven() throws BackupException, IOException {
     List<String> names =
-        placesNotGiven().stream().map(it -> it.isEmpty() ? "no jurisdiction" : it).toList();
+        placesNotGiven(Long.MAX_VALUE).stream()
+            .map(it -> it.isEmpty() ? "no jurisdiction" : it)
+            .toList();
     return Optional.of(names)
         .filter(it -> !it.isEmpty())
         .map(
@@ -171,23 +184,38 @@ public final class Archive {
     return new ShardFiles(foldersElsewhere.getOrDefault(id, storage), id);
   }
 
-  /** The time up to which all shards have delivered their changes. */
+  /**
+   * The latest moment that every shard's files reach. It goes back from the earliest of their ends,
+   * but not beyond files that are missing there, since that would hide the damage.
+   */
   public long end() throws BackupException, IOException, InterruptedException {
     Roster roster = roster();
-    List<Integer> living =
-        roster.shards().stream().filter(it -> !roster.retired().containsKey(it)).toList();
-    return Parallel.map(living, Moment.SHARDS_AT_ONCE, it -> endOf(shard(it))).stream()
-        .min(Long::compare)
-        .orElseThrow(() -> BackupException.outsideHistory("the archive is still empty"));
-  }
-
-  private static long endOf(ShardFiles files) throws BackupException, IOException {
-    List<Base> bases = files.bases();
-    if (bases.isEmpty()) {
-      throw BackupException.outsideHistory(
-          "the archive has no base of shard %d yet".formatted(files.shard));
+    List<Timeline> shards =
+        Parallel.map(
+            List.copyOf(roster.shards()),
+            Moment.SHARDS_AT_ONCE,
+            it -> new Timeline(shard(it), roster));
+    BackupException whyNotLater = BackupException.outsideHistory("the archive is still empty");
+    for (long time = Long.MAX_VALUE; ; ) {
+      long asked = time;
+      List<Stretch> found = Parallel.map(shards, Moment.SHARDS_AT_ONCE, it -> it.at(asked));
+      Optional<Lacking> longest =
+          found.stream()
+              .flatMap(it -> it instanceof Lacking lack ? Stream.of(lack) : Stream.empty())
+              .min(comparingLong(Lacking::from));
+      if (longest.isEmpty()) {
+        if (found.stream().allMatch(Timeline.Absent.class::isInstance)) {
+          throw whyNotLater;
+        }
+        return time;
+      }
+      Lacking lack = longest.get();
+      if (lack.from() == Timeline.EVER
+          || (lack.cause() == Cause.DAMAGE && time != Long.MAX_VALUE)) {
+        throw lack.why();
+      }
+      whyNotLater = lack.why();
+      time = lack.from() - 1;
     }
-    Base newest = bases.getLast();
-    return files.chain(OptionalLong.of(newest.term()), newest.time(), Long.MAX_VALUE).end();
   }
 }

@@ -1,15 +1,22 @@
 package io.tenure.backup.archive;
 
+import static java.util.Comparator.comparingLong;
+
 import io.tenure.backup.BackupException;
-import io.tenure.backup.BackupReader;
-import io.tenure.backup.Parallel;
+import io.tenure.backup.Pipeline;
 import io.tenure.backup.Selection;
-import io.tenure.backup.archive.ShardFiles.Chain;
 import io.tenure.backup.archive.ShardFiles.OpenBase;
+import io.tenure.backup.archive.Timeline.Absent;
+import io.tenure.backup.archive.Timeline.Cause;
+import io.tenure.backup.archive.Timeline.Lacking;
+import io.tenure.backup.archive.Timeline.Present;
+import io.tenure.backup.archive.Timeline.Stretch;
+import io.tenure.wire.Change;
+import io.tenure.wire.ObjectPiece;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /** Reads every file of an archive, and says which moments it has. */
 public final class ArchiveCheck {
@@ -24,70 +31,88 @@ public final class ArchiveCheck {
       throws BackupException, IOException, InterruptedException {
     Roster roster = archive.checkedRoster();
     long first =
-        roster.born().keySet().containsAll(roster.shards())
-            ? roster.born().values().stream().min(Long::compare).orElse(0L)
-            : 0;
+        roster.shards().stream().mapToLong(it -> roster.birthOf(it).orElse(0)).min().orElse(0);
     List<Span> common = List.of(new Span(first, Long.MAX_VALUE));
     for (int shard : roster.shards()) {
-      common = overlapOf(common, joined(spansOf(archive, shard, roster)));
+      common =
+          overlapOf(common, joined(spansOf(archive, new Timeline(archive.shard(shard), roster))));
     }
     if (common.isEmpty()) {
       throw BackupException.outsideHistory(
           "the archive has no moment at which every shard has its files");
     }
-    return common.stream()
-        .map(
-            it ->
-                "It has every moment from %s to %s."
-                    .formatted(Times.instant(it.from), Times.instant(it.to)))
+    return Stream.concat(
+            common.stream()
+                .map(
+                    it ->
+                        "It has every moment from %s to %s."
+                            .formatted(Times.instant(it.from), Times.instant(it.to))),
+            archive.noteOnPlacesNotGiven().stream())
         .toList();
   }
 
-  private static List<Span> spansOf(Archive archive, int shard, Roster roster)
+  /** The oldest first. */
+  private static List<Span> spansOf(Archive archive, Timeline shard)
       throws BackupException, IOException, InterruptedException {
-    ShardFiles files = archive.shard(shard);
     List<Span> spans = new ArrayList<>();
-    if (roster.born().containsKey(files.shard)) {
-      spans.add(new Span(0, roster.born().get(files.shard)));
-    }
-    List<Base> bases = files.bases();
-    List<Long> gaps = files.gaps();
-    boolean keepsNoShares = false;
-    for (int i = 0; i < bases.size(); i++) {
-      Base base = bases.get(i);
-      OpenBase open = files.open(base);
-      archive.requireNotesOf(shard, open.header().getKnown());
-      BackupReader rows = open.rows();
-      rows.forEachPage(rows.manifest().sources(), (_, _) -> {});
-      long until = i + 1 < bases.size() ? bases.get(i + 1).time() : Long.MAX_VALUE;
-      Chain log = files.chain(OptionalLong.of(base.term()), base.time(), until);
-      List<Boolean> areEmpty =
-          Parallel.map(
-              log.segments(),
-              FILES_AT_ONCE,
-              it -> {
-                SegmentFile file = files.read(it, Selection.EVERYTHING);
-                archive.requireNotesOf(shard, file.known());
-                return file.keepsNoShares();
-              });
-      keepsNoShares = !areEmpty.isEmpty() && areEmpty.getLast();
-      boolean isCut = log.end() < until && (i + 1 < bases.size() || log.resumes().isPresent());
-      if (isCut && gaps.stream().noneMatch(gap -> log.end() <= gap && gap <= until)) {
-        throw files.holeAt(log.end(), log.resumes().orElse(until));
+    for (long to = Long.MAX_VALUE; ; ) {
+      Stretch stretch = shard.at(to);
+      var span = new Span(stretch.from(), to);
+      switch (stretch) {
+        case Absent _ -> spans.add(span);
+        case Present present -> spans.addAll(checked(archive, shard.files, present, span));
+        case Lacking lack when lack.cause() == Cause.DAMAGE -> throw lack.why();
+        case Lacking _ -> {}
       }
-      spans.add(new Span(base.time(), log.end()));
+      if (stretch.from() == Timeline.EVER) {
+        return spans.stream().sorted(comparingLong(Span::from)).toList();
+      }
+      to = stretch.from() - 1;
     }
-    Long retired = roster.retired().get(files.shard);
-    if (retired != null) {
-      spans.add(new Span(keepsNoShares ? spans.getLast().to : retired, Long.MAX_VALUE));
+  }
+
+  /** Reads the files of a span, and returns what purges have left of it. */
+  private static List<Span> checked(Archive archive, ShardFiles files, Present present, Span span)
+      throws BackupException, IOException, InterruptedException {
+    var sieve = new Sieve(Removals.after(span.from, files));
+    OpenBase open = files.open(present.base());
+    archive.requireNotesOf(files.shard, open.header().getKnown());
+    open.rows()
+        .forEachPageInOrder(
+            open.source(),
+            page -> {
+              for (ObjectPiece piece : page.getPiecesList()) {
+                var _ = sieve.leaveOf(piece, present.base());
+              }
+            });
+    Pipeline.forEachResult(
+        present.log(),
+        FILES_AT_ONCE,
+        segment -> files.read(segment, Selection.EVERYTHING),
+        file -> {
+          archive.requireNotesOf(files.shard, file.known());
+          for (Change change : file.changes()) {
+            if (change.getTime() > span.from) {
+              var _ = sieve.leaveOf(change);
+            }
+          }
+        });
+    List<Span> left = List.of(span);
+    for (Sieve.Loss loss : sieve.losses()) {
+      left =
+          overlapOf(
+              left,
+              List.of(
+                  new Span(Timeline.EVER, loss.from() - 1),
+                  new Span(loss.until(), Long.MAX_VALUE)));
     }
-    return spans;
+    return left;
   }
 
   private static List<Span> joined(List<Span> spans) {
     List<Span> joined = new ArrayList<>();
     for (Span span : spans) {
-      if (!joined.isEmpty() && span.from <= joined.getLast().to) {
+      if (!joined.isEmpty() && span.from - 1 <= joined.getLast().to) {
         Span last = joined.removeLast();
         joined.add(new Span(last.from, Math.max(last.to, span.to)));
       } else {

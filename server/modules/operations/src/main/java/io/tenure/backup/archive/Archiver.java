@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tenure.backup.BackupException;
 import io.tenure.cluster.Layout;
 import io.tenure.store.shard.history.HistorySource;
+import io.tenure.wire.Archives;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
@@ -17,7 +18,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,7 +54,7 @@ final class Archiver {
   final LongAdder writtenBytes;
   final LogWriter logWriter;
   final BaseKeeper baseKeeper;
-  final Purger purger = new Purger(this);
+  final Purger purger;
   final String jurisdiction;
   private final Supplier<Layout> layout;
   private final Map<String, Failure> failures = new ConcurrentHashMap<>();
@@ -70,16 +73,26 @@ final class Archiver {
     this.jurisdiction = group().getJurisdiction();
     this.logWriter = new LogWriter(this);
     this.baseKeeper = new BaseKeeper(this);
+    this.purger = new Purger(this);
   }
 
-  void start() {
-    run("log", logWriter::deliverIfDue);
+  /** The task runs once both threads have ended, and so can write nothing more. */
+  void start(Runnable afterStop) {
+    var running = new AtomicInteger(2);
+    Runnable afterEach =
+        () -> {
+          if (running.decrementAndGet() == 0) {
+            afterStop.run();
+          }
+        };
+    run("log", logWriter::deliverIfDue, afterEach);
     run(
         "base",
         () -> {
           baseKeeper.lookIfDue();
           purger.proceed();
-        });
+        },
+        afterEach);
   }
 
   void heard() {
@@ -106,11 +119,20 @@ final class Archiver {
     return layout.get().group(source.shard());
   }
 
-  Archive archive() {
-    return Archive.of(settings.placeOf(jurisdiction).orElseThrow().get(), map().getCluster());
+  boolean hasPlace() {
+    return settings.placeOf(jurisdiction).isPresent();
   }
 
-  ShardFiles files() {
+  Archive archive() throws BackupException {
+    String flag = jurisdiction.isEmpty() ? "--archive" : "--archive-of " + jurisdiction + "=PLACE";
+    Place place =
+        settings
+            .placeOf(jurisdiction)
+            .orElseThrow(() -> new BackupException("the store that leads it lacks " + flag));
+    return Archive.of(place.get(), map().getCluster());
+  }
+
+  ShardFiles files() throws BackupException {
     return archive().shard(source.shard());
   }
 
@@ -124,9 +146,9 @@ final class Archiver {
   }
 
   /** Retired shards have no leader, so the first of the living keeps their files in order. */
-  boolean looksAfterRetired() {
-    List<Group> founded = map().getGroupsList().stream().filter(Group::getFounded).toList();
-    return map().getRetiredShardsCount() > 0
+  boolean looksAfterRetired(ClusterMap map) {
+    List<Group> founded = map.getGroupsList().stream().filter(Group::getFounded).toList();
+    return map.getRetiredShardsCount() > 0
         && neighboursAmong(founded).stream().allMatch(it -> it >= source.shard());
   }
 
@@ -152,7 +174,17 @@ final class Archiver {
     return answer.join();
   }
 
-  private void run(String name, Job job) {
+  /** Waits for the shard or for the other thread. */
+  void awaitThat(BooleanSupplier condition) throws NoAnswer, InterruptedException {
+    for (long waits = LONGEST_SILENCE.dividedBy(POLL); !condition.getAsBoolean(); waits--) {
+      if (waits == 0 || hasEnded()) {
+        throw new NoAnswer();
+      }
+      Thread.sleep(POLL);
+    }
+  }
+
+  private void run(String name, Job job, Runnable afterwards) {
     Thread.ofPlatform()
         .name("archive-" + name + "-" + source.shard())
         .daemon()
@@ -164,6 +196,8 @@ final class Archiver {
                 }
               } catch (InterruptedException _) {
                 hasEnded = true;
+              } finally {
+                afterwards.run();
               }
             });
   }
@@ -190,11 +224,15 @@ final class Archiver {
     }
   }
 
-  /** A base needs the cluster's generation and its secret, which a restore changes. */
+  /**
+   * A base needs the cluster's generation and its secret, which a restore changes. And a purge
+   * looks only into those places that the map names.
+   */
   boolean isReady() {
     ClusterMap map = map();
     return !map.getCluster().isEmpty()
         && !Generations.awaitsRestore(map)
-        && !map.getHidesIdSecret();
+        && !map.getHidesIdSecret()
+        && (Archives.isPlaced(map, jurisdiction) || !Archives.isBinding(map) || !hasPlace());
   }
 }

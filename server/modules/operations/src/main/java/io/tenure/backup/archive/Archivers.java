@@ -4,12 +4,18 @@ import io.tenure.backup.archive.BaseKeeper.Gap;
 import io.tenure.cluster.Layout;
 import io.tenure.store.shard.history.HistorySink;
 import io.tenure.store.shard.history.HistorySource;
+import io.tenure.wire.ArchiveReport;
+import io.tenure.wire.Archives;
+import io.tenure.wire.ClusterMap;
 import io.tenure.wire.HistoryState;
+import io.tenure.wire.Jurisdictions;
+import io.tenure.wire.Vitals;
+import io.tenure.wire.WriterFence;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -24,6 +30,10 @@ public final class Archivers implements HistorySink {
   private final ArchiveSettings settings;
   private final Supplier<Layout> layout;
   private final Map<Integer, Archiver> byShard = new ConcurrentHashMap<>();
+
+  /** Also those that have ended, for as long as one of their threads may still write. */
+  private final Set<Archiver> unstopped = ConcurrentHashMap.newKeySet();
+
   private final LongAdder writtenBytes = new LongAdder();
 
   public Archivers(ArchiveSettings settings, Supplier<Layout> layout) {
@@ -47,14 +57,25 @@ public final class Archivers implements HistorySink {
   }
 
   @Override
+  public boolean keeps(int shard) {
+    Layout now = layout.get();
+    String jurisdiction = now.group(shard).getJurisdiction();
+    return Archives.keeps(now.map(), jurisdiction) || settings.placeOf(jurisdiction).isPresent();
+  }
+
+  /** A term has one archiver at a time, since a {@link WriterFence} goes by terms. */
+  @Override
   public void leads(HistorySource source) {
     Archiver running = byShard.get(source.shard());
     if (running != null && running.source.equals(source) && !running.hasEnded()) {
       running.heard();
-    } else {
+    } else if (unstopped.stream()
+        .noneMatch(
+            it -> it.source.shard() == source.shard() && it.source.term() == source.term())) {
       var archiver = new Archiver(source, settings, layout, writtenBytes);
+      unstopped.add(archiver);
       byShard.put(source.shard(), archiver);
-      archiver.start();
+      archiver.start(() -> unstopped.remove(archiver));
     }
   }
 
@@ -71,6 +92,10 @@ public final class Archivers implements HistorySink {
         .sorted(Comparator.comparingInt(it -> it.source.shard()));
   }
 
+  boolean haveStopped() {
+    return unstopped.isEmpty();
+  }
+
   public double longestLagSeconds() {
     return running().mapToLong(it -> it.logWriter.lag().toMillis()).max().orElse(0) / 1000.0;
   }
@@ -81,7 +106,11 @@ public final class Archivers implements HistorySink {
   }
 
   public long shardsInGap() {
-    return running().filter(it -> gapOf(it).filter(gap -> gap.to() == 0).isPresent()).count();
+    return running().filter(Archivers::isInGap).count();
+  }
+
+  private static boolean isInGap(Archiver archiver) {
+    return gapOf(archiver).filter(gap -> gap.to() == 0).isPresent();
   }
 
   public long writtenBytes() {
@@ -98,22 +127,54 @@ public final class Archivers implements HistorySink {
     return fullSince != 0 ? Optional.of(new Gap(fullSince, 0)) : archiver.baseKeeper.latestGap();
   }
 
-  /** In whole sentences, with at most one for each shard. */
-  public List<String> troubles() {
-    return running().flatMap(it -> troubleOf(it).stream()).toList();
+  /** What the store has to report, with at most one sentence for each shard. */
+  public Vitals vitals() {
+    Layout now = layout.get();
+    ArchiveReport.Builder report =
+        ArchiveReport.newBuilder().setPassedFence(passedFence(now.map()));
+    for (String name : now.jurisdictions().namesWithNone()) {
+      if (settings.placeOf(name).isPresent()) {
+        report.addPlaced(name);
+      } else if (settings.declines(name)) {
+        report.addDeclined(name);
+      }
+    }
+    Vitals.Builder vitals = Vitals.newBuilder();
+    for (Archiver archiver : running().toList()) {
+      report.addWriters(archiver.purger.progress());
+      if (archiver.hasFailedFor(PROMISED_LAG)) {
+        report.addPurgeObstacles(
+            "The archive of shard %d cannot be purged.%s"
+                .formatted(archiver.source.shard(), reasonOf(archiver)));
+      }
+      troubleOf(archiver)
+          .ifPresent(isInGap(archiver) ? report::addFailures : vitals::addArchiveTroubles);
+    }
+    return vitals
+        .setHasArchive(settings.placeOf(Jurisdictions.NONE).isPresent())
+        .setArchive(report)
+        .build();
+  }
+
+  /**
+   * A deposed leader may yet start an archiver after this. That one writes nothing, since it first
+   * has to get an entry committed.
+   */
+  private long passedFence(ClusterMap map) {
+    WriterFence fence = map.getArchive().getFence();
+    return unstopped.stream().anyMatch(it -> isBehind(fence, it.source, map))
+        ? 0
+        : fence.getNumber();
+  }
+
+  private static boolean isBehind(WriterFence fence, HistorySource source, ClusterMap map) {
+    return source.term() < fence.getTermsOrDefault(source.shard(), 0)
+        || map.getRetiredShardsList().stream().anyMatch(it -> it.getId() == source.shard());
   }
 
   private Optional<String> troubleOf(Archiver archiver) {
     String start = "The archive of shard " + archiver.source.shard();
-    String reason =
-        archiver
-            .failure()
-            .map(it -> it.replaceAll("\\p{Cntrl}", " "))
-            .map(
-                it ->
-                    " The last failure: %s."
-                        .formatted(it.substring(0, Math.min(it.length(), LONGEST_REASON))))
-            .orElse("");
+    String reason = reasonOf(archiver);
     Optional<Gap> gap = gapOf(archiver);
     Duration lag = archiver.logWriter.lag();
     if (gap.isPresent() && gap.get().to() == 0) {
@@ -141,6 +202,17 @@ public final class Archivers implements HistorySink {
             it ->
                 "%s has a gap from %s to %s, in which no moment can be restored."
                     .formatted(start, Times.instant(it.from()), Times.instant(it.to())));
+  }
+
+  private static String reasonOf(Archiver archiver) {
+    return archiver
+        .failure()
+        .map(it -> it.replaceAll("\\p{Cntrl}", " "))
+        .map(
+            it ->
+                " The last failure: %s."
+                    .formatted(it.substring(0, Math.min(it.length(), LONGEST_REASON))))
+        .orElse("");
   }
 
   private static double mib(long bytes) {

@@ -55,6 +55,8 @@ final class BaseKeeper {
   private long lookedSince;
   private long dueNanos;
   private volatile Gap latestGap;
+  private volatile long droppedAfter = -1;
+  private volatile long newestBaseTime;
 
   /** When it found that the present cannot be rebuilt, or null if it can. */
   private volatile Long brokenNanos;
@@ -65,7 +67,15 @@ final class BaseKeeper {
   }
 
   Optional<Gap> latestGap() {
-    return Optional.ofNullable(latestGap);
+    long dropped = droppedAfter;
+    return dropped >= newestBaseTime
+        ? Optional.of(new Gap(dropped, 0))
+        : Optional.ofNullable(latestGap);
+  }
+
+  /** The shard is about to forget this, and the gap lasts until the next base. */
+  void noteChangesDroppedAfter(long time) {
+    droppedAfter = time;
   }
 
   /** For how long it has known that the present needs a base which is not there. */
@@ -110,6 +120,7 @@ final class BaseKeeper {
             .reduce((_, later) -> later)
             .map(it -> gapFrom(it, bases))
             .orElse(null);
+    newestBaseTime = bases.getLast().time();
     new Pruning(archiver, Math.min(end, Times.now()) - archiver.settings.keep().toNanos())
         .run(files, bases);
     Duration interval = Collections.min(List.of(INTERVAL, longestBaseAge()));

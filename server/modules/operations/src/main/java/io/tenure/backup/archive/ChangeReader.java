@@ -125,7 +125,7 @@ public final class ChangeReader {
       }
       int place = behind.indexOf(track);
       if (roster.isUnbornAt(shard, track.reached)) {
-        track.reached = roster.born().get(shard);
+        track.reached = roster.birthOf(shard).orElseThrow();
       } else if (roster.isRetiredAt(shard, track.reached)) {
         track.reached = Long.MAX_VALUE;
       } else if (place >= 0 && track.reached <= position) {

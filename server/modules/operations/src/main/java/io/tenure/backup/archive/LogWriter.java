@@ -1,5 +1,6 @@
 package io.tenure.backup.archive;
 
+import io.tenure.backup.BackupException;
 import io.tenure.backup.archive.Archiver.NoAnswer;
 import io.tenure.backup.storage.BackupStorage;
 import io.tenure.store.shard.history.HistorySource;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.stream.Stream;
 
 /**
  * Delivers a shard's changes to the archive, and then lets the shard drop them.
@@ -96,17 +98,38 @@ final class LogWriter {
     doubtsRoster = true;
   }
 
-  void deliverIfDue() throws NoAnswer, IOException, InterruptedException {
+  void deliverIfDue() throws NoAnswer, BackupException, IOException, InterruptedException {
     long startNanos = System.nanoTime();
     HistoryState known = source.latest();
     if (startNanos - dueNanos < 0
         && !source.isAwaited()
-        && known.getLast().getBytes() - positionIn(known).getBytes() < FILE_BYTES) {
+        && known.getLast().getBytes() - positionIn(known).getBytes() < dueBytes()) {
       return;
     }
+    int wereReplaced = replaced.size();
+    try {
+      deliver();
+    } catch (BackupException | IOException e) {
+      source.setFailing(true);
+      throw e;
+    }
+    caughtUpNanos = startNanos;
+    dueNanos = startNanos + INTERVAL.toNanos();
+    deleteReplaced(wereReplaced);
+  }
+
+  /** It is well below what makes the shard slow its writes. */
+  private long dueBytes() {
+    return Math.clamp(archiver.settings.mostWaitingBytes() / 8, 1, FILE_BYTES);
+  }
+
+  private void deliver() throws NoAnswer, BackupException, IOException, InterruptedException {
     Present present = archiver.await(source.confirm());
     HistoryState state = present.state();
     aheadNanos = present.aheadNanos();
+    if (state.getFullSince() != 0) {
+      archiver.baseKeeper.noteChangesDroppedAfter(state.getFullSince());
+    }
     noteShards(state);
     HistoryPosition position = positionIn(state);
     do {
@@ -123,10 +146,17 @@ final class LogWriter {
               state.getSince() == state.getBorn(),
               state.getRoundedTerm(),
               position);
+      source.setFailing(false);
       source.archived(position);
     } while (position.getRow() < state.getLast().getRow());
-    caughtUpNanos = startNanos;
-    dueNanos = startNanos + INTERVAL.toNanos();
+  }
+
+  /** This comes last, so that a place which refuses to delete still gets every change. */
+  private void deleteReplaced(int count) throws BackupException, IOException {
+    for (int i = 0; i < count; i++) {
+      archiver.files().storage.delete(replaced.element().name());
+      replaced.remove();
+    }
   }
 
   /** The shard may not have heard yet of all that has been delivered. */
@@ -136,7 +166,8 @@ final class LogWriter {
         : state.getArchived();
   }
 
-  private void write(long term, long from, Slice slice, boolean keepsNoShares) throws IOException {
+  private void write(long term, long from, Slice slice, boolean keepsNoShares)
+      throws BackupException, IOException {
     ShardFiles files = archiver.files();
     boolean repeats =
         open != null && open.to() == from && open.term() == term && open.from() >= cutAfter;
@@ -144,10 +175,6 @@ final class LogWriter {
     List<Change> changes = new ArrayList<>(repeats ? openChanges : List.of());
     changes.addAll(slice.changes());
     var file = new SegmentFile(changes, keepsNoShares, known);
-    while (!replaced.isEmpty()) {
-      files.storage.delete(replaced.element().name());
-      replaced.remove();
-    }
     archiver.writtenBytes.add(files.write(segment, file));
     if (repeats) {
       replaced.add(open);
@@ -157,7 +184,7 @@ final class LogWriter {
     openFrom = open == null ? Long.MAX_VALUE : open.from();
   }
 
-  private void noteShards(HistoryState state) throws IOException {
+  private void noteShards(HistoryState state) throws BackupException, IOException {
     ClusterMap map = archiver.map();
     if (roster != null && map.getVersion() == rosterVersion && !doubtsRoster) {
       return;
@@ -169,16 +196,11 @@ final class LogWriter {
     if (state.getBorn() != 0) {
       noted.noteBirth(storage, source.shard(), state.getBorn());
     }
-    noted.noteShard(storage, source.shard());
-    List<Group> founded = map.getGroupsList().stream().filter(Group::getFounded).toList();
-    for (Group group : founded) {
+    for (Group group : map.getGroupsList()) {
       if (group.getKind() == Group.Kind.SHARD
-          && !group.getJurisdiction().equals(archiver.jurisdiction)) {
-        noted.noteElsewhere(storage, group.getJurisdiction());
+          && (group.getFounded() || group.getId() == source.shard())) {
+        note(group, map, noted, storage);
       }
-    }
-    for (int shard : archiver.neighboursAmong(founded)) {
-      noted.noteShard(storage, shard);
     }
     for (int shard : archiver.neighboursAmong(map.getRetiredShardsList())) {
       noted.noteRetirement(storage, shard, Math.max(state.getLast().getTime(), Times.now()));
@@ -186,5 +208,27 @@ final class LogWriter {
     known = noted.known();
     roster = noted;
     rosterVersion = map.getVersion();
+  }
+
+  private void note(Group shard, ClusterMap map, Roster noted, BackupStorage storage)
+      throws IOException {
+    String jurisdiction = shard.getJurisdiction();
+    if (jurisdiction.equals(archiver.jurisdiction)) {
+      if (shard.getMadeTime() != 0) {
+        noted.noteMaking(storage, shard.getId(), shard.getMadeTime());
+      }
+      noted.noteShard(storage, shard.getId());
+    } else if (!noted.elsewhere().contains(jurisdiction)) {
+      long declared =
+          Stream.concat(map.getGroupsList().stream(), map.getRetiredShardsList().stream())
+              .filter(it -> it.getJurisdiction().equals(jurisdiction))
+              .mapToLong(Group::getMadeTime)
+              .min()
+              .orElseThrow();
+      if (declared != 0) {
+        noted.noteDeclaration(storage, jurisdiction, declared);
+      }
+      noted.noteElsewhere(storage, jurisdiction);
+    }
   }
 }

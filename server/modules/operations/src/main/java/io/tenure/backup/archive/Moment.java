@@ -12,8 +12,8 @@ import io.tenure.backup.Parallel;
 import io.tenure.backup.Pipeline;
 import io.tenure.backup.Scratch;
 import io.tenure.backup.Selection;
-import io.tenure.backup.archive.ShardFiles.Chain;
 import io.tenure.backup.archive.ShardFiles.OpenBase;
+import io.tenure.backup.archive.Timeline.Cause;
 import io.tenure.backup.storage.BackupStorage;
 import io.tenure.kv.Snapshot;
 import io.tenure.store.shard.history.HistoryReplay;
@@ -32,7 +32,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -131,44 +130,18 @@ public final class Moment {
   /** Empty if it is worth asking again. */
   private Optional<Part> partOf(ShardFiles files, Roster roster, boolean mayWait)
       throws BackupException, IOException {
-    int shard = files.shard;
-    if (roster.isUnbornAt(shard, time) || roster.isRetiredAt(shard, time)) {
-      return Optional.of(new Absent());
-    }
-    List<Base> bases = files.bases();
-    if (bases.isEmpty() && mayWait) {
-      return Optional.empty();
-    } else if (bases.isEmpty()) {
-      throw BackupException.outsideHistory("the archive has no base of shard " + shard);
-    }
-    Base base =
-        bases.reversed().stream()
-            .filter(it -> it.time() <= time)
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    tooEarly(
-                        "that of shard %d begins at %s"
-                            .formatted(shard, Times.instant(bases.getFirst().time()))));
-    Chain log = files.chain(OptionalLong.of(base.term()), base.time(), time);
-    if (log.end() >= time) {
-      return Optional.of(
-          new Present(files, files.open(base), log.segments(), Removals.after(time, files)));
-    }
-    Optional<Long> nextBase = bases.stream().map(Base::time).filter(it -> it > time).findFirst();
-    if (nextBase.isPresent() || log.resumes().isPresent()) {
-      throw files.holeAt(
-          log.end(), nextBase.orElseGet(() -> Math.max(time, log.resumes().getAsLong())));
-    } else if (roster.retired().containsKey(shard)
-        && !log.segments().isEmpty()
-        && files.read(log.segments().getLast(), Selection.NOTHING).keepsNoShares()) {
-      return Optional.of(new Absent());
-    } else if (mayWait && time - log.end() < LONGEST_WAIT.toNanos()) {
-      return Optional.empty();
-    }
-    throw BackupException.outsideHistory(
-        "%s is after the archive's history: that of shard %d ends at %s"
-            .formatted(Times.instant(time), shard, Times.instant(log.end())));
+    return switch (new Timeline(files, roster).at(time)) {
+      case Timeline.Absent _ -> Optional.of(new Absent());
+      case Timeline.Present(Base base, List<Segment> log) ->
+          Optional.of(new Present(files, files.open(base), log, Removals.after(time, files)));
+      case Timeline.Lacking(long from, Cause cause, BackupException why) -> {
+        boolean isNear = from == Timeline.EVER || time - from < LONGEST_WAIT.toNanos();
+        if (mayWait && isNear && cause == Cause.UNDELIVERED) {
+          yield Optional.empty();
+        }
+        throw why;
+      }
+    };
   }
 
   /**
@@ -231,7 +204,7 @@ public final class Moment {
   }
 
   private void requireAllPlaces() throws BackupException, IOException {
-    String name = archive.placesNotGiven().stream().findFirst().orElse(null);
+    String name = archive.placesNotGiven(time).stream().findFirst().orElse(null);
     if (name != null) {
       throw new BackupException(
           name.isEmpty()
@@ -245,6 +218,7 @@ public final class Moment {
       throws BackupException, IOException, InterruptedException {
     OpenBase base = part.base();
     var replay = new LazyReplay(base.header().getState(), scratch);
+    var sieve = new Sieve(part.removals());
     int atOnce = wanted.names().isPresent() ? FILES_AT_ONCE_FOR_FEW_OBJECTS : FILES_AT_ONCE;
     Pipeline.forEachResult(
         chunksOf(base, wanted),
@@ -252,8 +226,9 @@ public final class Moment {
         chunk -> readChunk(part, chunk, wanted),
         pieces -> {
           for (ObjectPiece piece : pieces) {
-            requireHistoryOf(piece.getObject(), part.removals());
-            replay.add(part.removals().from(piece));
+            ObjectPiece left = sieve.leaveOf(piece, base.base());
+            requireNoLoss(sieve);
+            replay.add(left);
           }
         });
     KnownShards[] known = {base.header().getKnown()};
@@ -266,10 +241,9 @@ public final class Moment {
           try {
             for (Change change : file.getValue().changes()) {
               if (change.getTime() > reached[0] && change.getTime() <= time) {
-                if (!change.hasShard()) {
-                  requireHistoryOf(change.getObject(), part.removals());
-                }
-                replay.apply(part.removals().from(change));
+                Change left = sieve.leaveOf(change);
+                requireNoLoss(sieve);
+                replay.apply(left);
               }
             }
           } catch (HistoryReplay.OutOfSequence e) {
@@ -284,18 +258,16 @@ public final class Moment {
   }
 
   /** An erased object counts as deleted. One that has gone into a jurisdiction still exists. */
-  private void requireHistoryOf(String object, Removals removals) throws BackupException {
-    if (removals.includes(object) && removals.hasLeft(object)) {
-      throw BackupException.outsideHistory(
-          "%s has gone into a jurisdiction since %s, and its history outside was removed"
-              .formatted(object.replaceAll("\\p{Cc}", "?"), Times.instant(time)));
+  private void requireNoLoss(Sieve sieve) throws BackupException {
+    if (!sieve.losses().isEmpty()) {
+      throw sieve.losses().iterator().next().at(time);
     }
   }
 
-  /** Whether the object has been erased since. The moment then shows it as deleted. */
+  /** Whether the object has been erased since. The moment has nothing of its erased life. */
   public boolean isErased(String object) {
     return parts.stream()
-        .anyMatch(it -> it instanceof Present part && part.removals().erased().contains(object));
+        .anyMatch(it -> it instanceof Present part && part.removals().erased().containsKey(object));
   }
 
   /** Most shards have none of a few objects, and then need no table. */

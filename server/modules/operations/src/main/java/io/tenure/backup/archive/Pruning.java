@@ -14,7 +14,7 @@ record Pruning(Archiver archiver, long oldestKept) {
     if (kept.isPresent()) {
       deleteBefore(own, kept.get());
     }
-    if (archiver.looksAfterRetired()) {
+    if (archiver.looksAfterRetired(archiver.map())) {
       Archive archive = archiver.archive();
       for (Map.Entry<Integer, Long> retired : archive.roster().retired().entrySet()) {
         if (retired.getValue() <= oldestKept) {

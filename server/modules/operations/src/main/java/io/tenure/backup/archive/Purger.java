@@ -1,250 +1,142 @@
 package io.tenure.backup.archive;
 
-import com.google.protobuf.ByteString;
 import io.tenure.backup.BackupException;
-import io.tenure.backup.ChunkWriter;
-import io.tenure.backup.Manifest;
-import io.tenure.backup.Manifest.Source;
-import io.tenure.backup.Selection;
 import io.tenure.backup.archive.Archiver.NoAnswer;
-import io.tenure.backup.archive.ShardFiles.OpenBase;
-import io.tenure.backup.storage.BackupStorage;
-import io.tenure.backup.storage.FolderStorage;
-import io.tenure.wire.Change;
+import io.tenure.store.shard.history.HistorySource;
+import io.tenure.wire.ArchiveReport.Writer;
+import io.tenure.wire.Archives;
 import io.tenure.wire.ClusterMap;
-import io.tenure.wire.ExportPage;
+import io.tenure.wire.HistoryPosition;
 import io.tenure.wire.Jurisdictions;
-import io.tenure.wire.ObjectPiece;
 import io.tenure.wire.Purge;
 import io.tenure.wire.PurgeState;
 import io.tenure.wire.RemovedHistory;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.time.Duration;
 
 /**
  * Takes the objects of the map's purges out of a shard's files, and out of retired shards'.
  *
- * <p>Only a base can say what an erased object has been given since. So the shard gets a new one,
- * and all that is older is scrubbed, but for the commits of {@link LaterLives}. Every step may be
- * repeated, by this leader or by the next.
+ * <p>The shard gets a new base, and all that is older is scrubbed. Every step may be repeated, by
+ * this leader or by the next. A pass <em>settles</em> its purges only if every earlier leader had
+ * stopped writing before it began. While a store is silent that is not known, so one pass is made
+ * at once, and another later.
  */
 final class Purger {
+  /** Living stores answer sooner than this, which saves the second pass. */
+  private static final Duration PATIENCE_WITH_STORES = Duration.ofSeconds(5);
+
   private final Archiver archiver;
+  private final HistorySource source;
   private volatile long purgedRound;
+  private volatile Writer progress;
 
-  /** The round that the shard had ended by this time. */
-  private long endedRound;
-
-  private long endedBy;
-
-  /** Null until it has been written for that round. */
-  private Base base;
+  /** Since when a pass has been due. Null if none is. */
+  private Long dueNanos;
 
   Purger(Archiver archiver) {
     this.archiver = archiver;
+    this.source = archiver.source;
+    this.progress = Writer.newBuilder().setShard(source.shard()).setTerm(source.term()).build();
   }
 
-  /** The archive has nothing of the purges up to this one, and none of their changes wait. */
+  /** A pass has been made for the purges up to this one, and none of their changes wait. */
   long purgedRound() {
     return purgedRound;
   }
 
+  Writer progress() {
+    return progress;
+  }
+
   void proceed() throws NoAnswer, BackupException, IOException, InterruptedException {
-    PurgeState state = archiver.source.purges();
+    PurgeState state = source.purges();
     ClusterMap map = archiver.map();
-    long done = Math.max(purgedRound, state.getArchivedRound());
-    if (state.getRound() <= done || map.getPurgeRound() < state.getRound()) {
-      return;
-    } else if (endedRound <= done) {
-      endedBy = archiver.await(archiver.source.confirm()).state().getLast().getTime();
-      endedRound = state.getRound();
-      base = null;
-    }
-    if (archiver.source.latest().getArchived().getTime() < endedBy) {
+    long round = state.getRound();
+    if (map.getPurgeRound() < round) {
       return;
     }
-    RemovedHistory mark = markOf(map, done, endedRound);
-    Removals removals = Removals.of(List.of(mark));
-    ShardFiles own = archiver.files();
-    Map<String, Long> erasures = erasuresIn(map, done, endedRound);
-    if (base == null && mentions(own, removals)) {
-      base = archiver.baseKeeper.writeBase(own);
-    }
-    if (base != null && !archiver.logWriter.hasClosedFilesUpTo(base.time())) {
+    noteRetiredShards(map);
+    boolean canSettle = Archives.isPlaced(map, archiver.jurisdiction);
+    boolean settles = canSettle && Archives.isSoleWriter(map, source.shard(), source.term());
+    long done =
+        settles ? progress.getSettledRound() : Math.max(purgedRound, state.getArchivedRound());
+    if (round <= done) {
       return;
-    } else if (base != null) {
-      scrub(own, mark, new LaterLives(erasures), base.time());
     }
-    if (archiver.looksAfterRetired()) {
-      Archive archive = archiver.archive();
-      for (int shard : archiver.neighboursAmong(map.getRetiredShardsList())) {
-        if (mentions(archive.shard(shard), removals)) {
-          scrub(archive.shard(shard), mark, new LaterLives(erasures), endedBy);
-        }
+    RemovedHistory mark = markOf(map, done, round);
+    if (mark.getSerializedSize() > 0) {
+      dueNanos = dueNanos != null ? dueNanos : System.nanoTime();
+      if (canSettle && !settles && System.nanoTime() - dueNanos < PATIENCE_WITH_STORES.toNanos()) {
+        return;
       }
+      pass(map, mark);
     }
-    purgedRound = endedRound;
+    dueNanos = null;
+    purgedRound = round;
+    if (settles) {
+      progress = progress.toBuilder().setSettledRound(round).build();
+    }
+  }
+
+  /** A shard that has retired meanwhile may not have finished its own pass. */
+  private void noteRetiredShards(ClusterMap map) {
+    if (progress.getRetiredShards() != map.getRetiredShardsCount()) {
+      progress =
+          progress.toBuilder()
+              .setRetiredShards(map.getRetiredShardsCount())
+              .setSettledRound(archiver.looksAfterRetired(map) ? 0 : progress.getSettledRound())
+              .build();
+    }
   }
 
   /** A jurisdiction's own shards keep the objects that have come in. */
   private RemovedHistory markOf(ClusterMap map, long afterRound, long lastRound) {
     RemovedHistory.Builder mark = RemovedHistory.newBuilder();
-    for (Purge purge : purgesIn(map, afterRound, lastRound)) {
-      mark.addAllErased(purge.getObjectsList());
-      Jurisdictions.in(map)
-          .named(purge.getJurisdiction())
-          .filter(_ -> archiver.jurisdiction.isEmpty())
-          .ifPresent(it -> mark.addPrefixes(it.getPrefix()));
+    for (Purge purge : map.getPurgesList()) {
+      if (purge.getRound() > afterRound && purge.getRound() <= lastRound) {
+        mark.addAllErased(purge.getObjectsList()).addAllErasures(purge.getErasuresList());
+        Jurisdictions.in(map)
+            .named(purge.getJurisdiction())
+            .filter(_ -> archiver.jurisdiction.isEmpty())
+            .ifPresent(it -> mark.addPrefixes(it.getPrefix()));
+      }
     }
     return mark.build();
   }
 
-  private static List<Purge> purgesIn(ClusterMap map, long afterRound, long lastRound) {
-    return map.getPurgesList().stream()
-        .filter(it -> it.getRound() > afterRound && it.getRound() <= lastRound)
-        .toList();
-  }
-
-  private static Map<String, Long> erasuresIn(ClusterMap map, long afterRound, long lastRound) {
-    Map<String, Long> erasures = new HashMap<>();
-    for (Purge purge : purgesIn(map, afterRound, lastRound)) {
-      for (int i = 0; i < purge.getObjectsCount(); i++) {
-        erasures.merge(purge.getObjects(i), purge.getErasures(i), Math::max);
-      }
-    }
-    return erasures;
-  }
-
-  private boolean mentions(ShardFiles files, Removals removals)
-      throws NoAnswer, BackupException, IOException {
-    if (removals.erased().isEmpty() && removals.prefixes().isEmpty()) {
-      return false;
-    }
-    deleteUnfinished(files);
-    for (Segment segment : segmentsOf(files)) {
-      if (hasAny(files, segment, removals)) {
-        return true;
-      }
-    }
-    for (Base each : files.bases().reversed()) {
-      OpenBase open = files.open(each);
-      for (Manifest.Chunk chunk : open.source().chunks()) {
-        requireLead();
-        if (open.rows().read(open.source(), chunk).getPiecesList().stream()
-            .anyMatch(it -> removals.includes(it.getObject()))) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
-  private boolean hasAny(ShardFiles files, Segment segment, Removals removals)
-      throws NoAnswer, BackupException, IOException {
-    requireLead();
-    return files.read(segment, removals.selection()).changes().stream()
-        .anyMatch(it -> !it.hasShard() && removals.includes(it.getObject()));
-  }
-
-  private static List<Segment> segmentsOf(ShardFiles files) throws IOException {
-    List<Segment> all = new ArrayList<>();
-    files.visitSegmentsAfter(0, all::add);
-    return all;
-  }
-
-  /** The mark comes first, so that no reader takes a history that is half scrubbed for whole. */
-  private void scrub(ShardFiles files, RemovedHistory mark, LaterLives later, long until)
+  private void pass(ClusterMap map, RemovedHistory mark)
       throws NoAnswer, BackupException, IOException, InterruptedException {
-    Removals removals = Removals.of(List.of(mark));
-    files.storage.write(Removals.FOLDER + Times.inName(until), Sealed.of(mark));
-    for (Segment segment : segmentsOf(files)) {
-      if (segment.from() < until && hasAny(files, segment, removals)) {
-        SegmentFile file = files.read(segment, Selection.EVERYTHING);
-        for (Change change : file.changes()) {
-          later.note(change);
-        }
-        List<Change> left =
-            file.changes().stream()
-                .map(
-                    it ->
-                        it.getTime() > until
-                                || (later.have(it) && !removals.hasLeft(it.getObject()))
-                            ? it
-                            : removals.from(it))
-                .toList();
-        var _ = files.write(segment, new SegmentFile(left, file.keepsNoShares(), file.known()));
+    HistoryPosition end = archiver.await(source.confirm()).state().getLast();
+    if (!archiver.hasPlace()
+        && Archives.isBinding(map)
+        && !Archives.isPlaced(map, archiver.jurisdiction)) {
+      // There are no files, and the changes that wait for a place are given up.
+      source.archived(end);
+      awaitArchived(end);
+      return;
+    }
+    Archive archive = archiver.archive();
+    awaitArchived(end);
+    ShardFiles own = archive.shard(source.shard());
+    var scrubber = new Scrubber(archiver, own);
+    Removals removals = scrubber.mark(mark, () -> archiver.baseKeeper.writeBase(own).time());
+    if (!removals.isEmpty()) {
+      archiver.logWriter.cutAfter(removals.end());
+      archiver.awaitThat(() -> archiver.logWriter.hasClosedFilesUpTo(removals.end()));
+    }
+    scrubber.scrub(removals);
+    if (archiver.looksAfterRetired(map)) {
+      for (int shard : archiver.neighboursAmong(map.getRetiredShardsList())) {
+        var retired = new Scrubber(archiver, archive.shard(shard));
+        retired.scrub(retired.mark(mark, () -> Math.max(end.getTime(), retired.timeAfterAll())));
       }
     }
-    for (Base each : files.bases()) {
-      if (each.time() < until) {
-        scrub(files, files.open(each), removals);
-      }
-    }
-    deleteUnfinished(files);
+    // So no later leader has written meanwhile either.
+    var _ = archiver.await(source.confirm());
   }
 
-  /** A file that changes gets a new number, so that the header fits the files at every moment. */
-  private void scrub(ShardFiles files, OpenBase open, Removals removals)
-      throws NoAnswer, BackupException, IOException, InterruptedException {
-    Source source = open.source();
-    var writer = new ChunkWriter(files.storage.within(Base.ROWS), open.base().id());
-    int number = source.chunks().stream().mapToInt(Manifest.Chunk::number).max().orElse(0);
-    List<Manifest.Chunk> chunks = new ArrayList<>();
-    for (Manifest.Chunk chunk : source.chunks()) {
-      requireLead();
-      ExportPage page = open.rows().read(source, chunk);
-      List<ObjectPiece> left = page.getPiecesList().stream().map(removals::from).toList();
-      chunks.add(
-          left.equals(page.getPiecesList())
-              ? chunk
-              : writer.store(
-                  source,
-                  ++number,
-                  List.of(page.toBuilder().clearPieces().addAllPieces(left).build())));
-    }
-    if (!chunks.equals(source.chunks())) {
-      Manifest before = open.rows().manifest();
-      Manifest after =
-          before.withFiles(
-              before.id(), before.takenAt(), List.of(source.with(source.objects(), chunks)));
-      requireLead();
-      files.storage.write(
-          open.base().name(),
-          Sealed.of(
-              open.header().toBuilder().setManifest(ByteString.copyFrom(after.encode())).build()));
-    }
-  }
-
-  /** Rows that no header lists, and files whose writer has died, may have anything. */
-  private void deleteUnfinished(ShardFiles files) throws NoAnswer, BackupException, IOException {
-    List<BackupStorage.Listed> all = files.storage.listAll("");
-    Set<String> listed = new HashSet<>();
-    for (Base each : files.bases()) {
-      files
-          .open(each)
-          .source()
-          .chunks()
-          .forEach(
-              it -> listed.add(Base.ROWS + Manifest.fileOf(each.id(), files.shard, it.number())));
-    }
-    for (BackupStorage.Listed file : all) {
-      String name = file.name();
-      if (name.endsWith(FolderStorage.UNFINISHED)
-          || (name.startsWith(Base.ROWS) && !listed.contains(name))) {
-        requireLead();
-        files.storage.delete(name);
-      }
-    }
-  }
-
-  private void requireLead() throws NoAnswer {
-    if (archiver.hasEnded()) {
-      throw new NoAnswer();
-    }
+  private void awaitArchived(HistoryPosition end) throws NoAnswer, InterruptedException {
+    archiver.awaitThat(() -> source.latest().getArchived().getTime() >= end.getTime());
   }
 }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -19,34 +20,56 @@ import java.util.regex.Pattern;
  * <pre>
  * shards/ID
  * shards/ID-born-TIME      it had nothing before then
+ * shards/ID-made-TIME      the same by the map, for a shard that may not have written yet
  * shards/ID-retired-TIME   it has had nothing since
  * shards/elsewhere-NAME    the shards of this jurisdiction, or of none, have another place
+ * shards/declared-TIME-NAME  that jurisdiction had nothing before then
  * </pre>
  */
 record Roster(
     NavigableSet<Integer> shards,
     Map<Integer, Long> born,
+    Map<Integer, Long> made,
     Map<Integer, Long> retired,
-    Set<String> elsewhere) {
+    Set<String> elsewhere,
+    Map<String, Long> declared) {
   static final String FOLDER = "shards/";
 
   private static final String ELSEWHERE = FOLDER + "elsewhere-";
 
   private static final Pattern NAME =
-      Pattern.compile(FOLDER + "([0-9]{1,9})(?:-(born|retired)-" + Times.IN_NAME + ")?");
+      Pattern.compile(FOLDER + "([0-9]{1,9})(?:-(born|made|retired)-" + Times.IN_NAME + ")?");
+
+  private static final Pattern DECLARED =
+      Pattern.compile(FOLDER + "declared-" + Times.IN_NAME + "-(.+)");
 
   static Roster in(BackupStorage archive) throws IOException {
-    var roster = new Roster(new TreeSet<>(), new HashMap<>(), new HashMap<>(), new TreeSet<>());
+    var roster =
+        new Roster(
+            new TreeSet<>(),
+            new HashMap<>(),
+            new HashMap<>(),
+            new HashMap<>(),
+            new TreeSet<>(),
+            new HashMap<>());
     for (BackupStorage.Listed file : archive.listAll(FOLDER)) {
       Matcher name = NAME.matcher(file.name());
-      if (file.name().startsWith(ELSEWHERE)) {
+      Matcher declared = DECLARED.matcher(file.name());
+      if (declared.matches()) {
+        roster.declared.merge(declared.group(2), Times.fromName(declared.group(1)), Math::min);
+      } else if (file.name().startsWith(ELSEWHERE)) {
         roster.elsewhere.add(file.name().substring(ELSEWHERE.length()));
       } else if (name.matches()) {
         int shard = Integer.parseInt(name.group(1));
         roster.shards.add(shard);
         if (name.group(2) != null) {
-          (name.group(2).equals("born") ? roster.born : roster.retired)
-              .merge(shard, Times.fromName(name.group(3)), Math::min);
+          Map<Integer, Long> times =
+              switch (name.group(2)) {
+                case "born" -> roster.born;
+                case "made" -> roster.made;
+                default -> roster.retired;
+              };
+          times.merge(shard, Times.fromName(name.group(3)), Math::min);
         }
       }
     }
@@ -74,6 +97,7 @@ record Roster(
   void addAll(Roster other) {
     shards.addAll(other.shards);
     born.putAll(other.born);
+    made.putAll(other.made);
     retired.putAll(other.retired);
   }
 
@@ -84,12 +108,26 @@ record Roster(
     }
   }
 
+  /** It comes before the note of the place, so that no reader finds that without it. */
+  void noteDeclaration(BackupStorage archive, String jurisdiction, long time) throws IOException {
+    if (!declared.containsKey(jurisdiction)) {
+      archive.write(FOLDER + "declared-" + Times.inName(time) + "-" + jurisdiction, new byte[0]);
+      declared.put(jurisdiction, time);
+    }
+  }
+
+  /** The shard had nothing before this time. Its own word is exact, and the map's is earlier. */
+  OptionalLong birthOf(int shard) {
+    Long time = born.getOrDefault(shard, made.get(shard));
+    return time == null ? OptionalLong.empty() : OptionalLong.of(time);
+  }
+
   boolean isUnbornAt(int shard, long time) {
-    return time < born.getOrDefault(shard, Long.MIN_VALUE);
+    return time < birthOf(shard).orElse(Long.MIN_VALUE);
   }
 
   boolean isRetiredAt(int shard, long time) {
-    return time >= retired.getOrDefault(shard, Long.MAX_VALUE);
+    return retired.containsKey(shard) && time >= retired.get(shard);
   }
 
   void noteShard(BackupStorage archive, int shard) throws IOException {
@@ -101,6 +139,10 @@ record Roster(
 
   void noteBirth(BackupStorage archive, int shard, long time) throws IOException {
     note(archive, born, shard, "born", time);
+  }
+
+  void noteMaking(BackupStorage archive, int shard, long time) throws IOException {
+    note(archive, made, shard, "made", time);
   }
 
   /** A shard that retired before the archive began is none of its concern. */

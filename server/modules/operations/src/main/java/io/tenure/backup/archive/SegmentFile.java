@@ -65,7 +65,7 @@ record SegmentFile(List<Change> changes, boolean keepsNoShares, KnownShards know
       }
     }
     List<byte[]> compressed =
-        blocks.stream().map(block -> Chunks.compress(block.build().toByteArray())).toList();
+        blocks.parallelStream().map(block -> Chunks.compress(block.build().toByteArray())).toList();
     for (byte[] block : compressed) {
       header
           .addBlocksBuilder()

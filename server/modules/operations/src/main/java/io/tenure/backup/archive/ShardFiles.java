@@ -201,9 +201,13 @@ final class ShardFiles {
     return file.length;
   }
 
+  boolean hasGapBetween(long from, long to) throws IOException {
+    return gaps().stream().anyMatch(gap -> from <= gap && gap <= to);
+  }
+
   /** Says why the log does not go on from there. */
   BackupException holeAt(long from, long to) throws IOException {
-    boolean isRecorded = gaps().stream().anyMatch(gap -> from <= gap && gap <= to);
+    boolean isRecorded = hasGapBetween(from, to);
     return BackupException.outsideHistory(
         "the history of shard %d has %s from %s to %s"
             .formatted(

@@ -78,7 +78,11 @@ public interface BackupStorage extends AutoCloseable {
     return new Subfolder(this, folder);
   }
 
+  /** It is no failure if there is no such file. */
   void delete(String name) throws IOException;
+
+  /** Deletes for good whatever the place has kept of this folder's replaced and deleted files. */
+  default void deleteEarlierVersions(String folder) throws IOException {}
 
   /** Where the files of a jurisdiction's shards lie. Empty if the operator has not said. */
   default Optional<BackupStorage> partFor(String jurisdiction) {

@@ -2,6 +2,7 @@ package io.tenure.backup.storage;
 
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.stream.Collectors.toCollection;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,6 +19,8 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.stream.Stream;
 
 /** A backup in a folder. Only their owner may read its files, since they hold every object. */
@@ -111,22 +114,29 @@ public record FolderStorage(Path folder) implements BackupStorage {
     return found;
   }
 
-  /** Only the files that it takes cost a system call, since a folder may have thousands. */
+  /**
+   * Only the entries that it takes cost a system call, since a folder may have thousands. A
+   * folder's files sort as its name does with a slash, which is after a longer name such as "a-b"
+   * for "a".
+   */
   private void addFiles(String within, String after, int most, List<Listed> found)
       throws IOException {
-    List<String> names;
+    Queue<String> names;
     try (Stream<Path> files = Files.list(folder.resolve(within))) {
-      names = files.map(file -> within + file.getFileName()).sorted().toList();
+      names =
+          files.map(file -> within + file.getFileName()).collect(toCollection(PriorityQueue::new));
     } catch (NoSuchFileException _) {
       return;
     }
-    for (int i = 0; i < names.size() && found.size() < most; i++) {
-      String name = names.get(i);
-      if (name.compareTo(after) > 0 || after.startsWith(name + "/")) {
+    while (!names.isEmpty() && found.size() < most) {
+      String name = names.remove();
+      if (name.endsWith("/")) {
+        addFiles(name, after, most, found);
+      } else if ((name + "/").compareTo(after) > 0 || after.startsWith(name + "/")) {
         try {
           var file = Files.readAttributes(folder.resolve(name), BasicFileAttributes.class);
           if (file.isDirectory()) {
-            addFiles(name + "/", after, most, found);
+            names.add(name + "/");
           } else if (name.compareTo(after) > 0) {
             found.add(new Listed(name, file.size()));
           }

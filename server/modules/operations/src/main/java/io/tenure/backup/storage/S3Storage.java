@@ -1,5 +1,7 @@
 package io.tenure.backup.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tenure.admin.StallWatch;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -22,9 +25,12 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsRequest;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectVersion;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -32,6 +38,8 @@ import software.amazon.awssdk.utils.Md5Utils;
 
 /** A backup under a prefix in a bucket. The SDK finds the credentials. */
 public final class S3Storage implements BackupStorage {
+  private static final Set<Integer> REFUSALS = Set.of(400, 403, 405);
+  private static final int NOT_FOUND = 404;
   private static final int PRECONDITION_FAILED = 412;
   private static final int NOT_IMPLEMENTED = 501;
   private static final int BEYOND_THE_END = 416;
@@ -52,6 +60,9 @@ public final class S3Storage implements BackupStorage {
   private final S3Client client;
   private final String bucket;
   private final String prefix;
+
+  /** Whether the store has named the version of a file that it was given. */
+  private volatile boolean namesVersions;
 
   /** The path is a bucket and perhaps a prefix. Without an endpoint, the store is Amazon's. */
   public S3Storage(String path, Optional<URI> endpoint, String region) {
@@ -110,7 +121,10 @@ public final class S3Storage implements BackupStorage {
   @Override
   public void write(String name, byte[] content) throws IOException {
     PutObjectRequest put = putOf(name, content).build();
-    retries.run("write " + name, () -> upload(put, content));
+    String version = retries.run("write " + name, () -> upload(put, content)).versionId();
+    if (version != null) {
+      namesVersions = true;
+    }
   }
 
   private PutObjectResponse upload(PutObjectRequest put, byte[] content) throws IOException {
@@ -234,9 +248,11 @@ public final class S3Storage implements BackupStorage {
 
   /** Some stores give this code with the status 400. */
   private static boolean isNotImplemented(S3Exception e) {
-    return e.statusCode() == NOT_IMPLEMENTED
-        || (e.awsErrorDetails() != null
-            && "NotImplemented".equals(e.awsErrorDetails().errorCode()));
+    return e.statusCode() == NOT_IMPLEMENTED || hasCode(e, "NotImplemented");
+  }
+
+  private static boolean hasCode(S3Exception e, String code) {
+    return e.awsErrorDetails() != null && code.equals(e.awsErrorDetails().errorCode());
   }
 
   @Override
@@ -256,18 +272,25 @@ public final class S3Storage implements BackupStorage {
     ListObjectsV2Request.Builder request =
         ListObjectsV2Request.builder().bucket(bucket).prefix(prefix + folder);
     request.startAfter(after.isEmpty() ? null : prefix + after);
+    request.maxKeys(most);
     while (true) {
-      ListObjectsV2Request next = request.maxKeys(most - found.size()).build();
+      ListObjectsV2Request next = request.build();
       ListObjectsV2Response page = retries.run("list the bucket", () -> client.listObjectsV2(next));
-      // Some stores list folders too.
+      // Some stores list folders too, and some ignore where the listing was to begin.
       page.contents().stream()
-          .filter(it -> !it.key().endsWith("/"))
-          .forEach(it -> found.add(new Listed(it.key().substring(prefix.length()), it.size())));
+          .map(it -> new Listed(it.key().substring(prefix.length()), it.size()))
+          .filter(it -> !it.name().endsWith("/") && compareKeys(it.name(), after) > 0)
+          .limit(most - found.size())
+          .forEach(found::add);
+      String token = page.nextContinuationToken();
       if (found.size() >= most || !Boolean.TRUE.equals(page.isTruncated())) {
         return found;
+      } else if (token == null || token.equals(next.continuationToken())) {
+        throw new IOException(
+            "cannot list the bucket: the store does not continue a listing (ListObjectsV2)");
       }
       // Some stores refuse a request that has both.
-      request.startAfter(null).continuationToken(page.nextContinuationToken());
+      request.startAfter(null).continuationToken(token).maxKeys(MOST_LISTED);
     }
   }
 
@@ -293,8 +316,62 @@ public final class S3Storage implements BackupStorage {
 
   @Override
   public void delete(String name) throws IOException {
-    retries.run(
-        "delete " + name, () -> client.deleteObject(it -> it.bucket(bucket).key(prefix + name)));
+    retries.run("delete " + name, () -> deleteIfThere(prefix + name, /* version= */ null));
+  }
+
+  /** Amazon's store does not say whether there was such a file, and some others answer 404. */
+  private boolean deleteIfThere(String key, String version) {
+    try {
+      client.deleteObject(it -> it.bucket(bucket).key(key).versionId(version));
+      return true;
+    } catch (S3Exception e) {
+      if (e.statusCode() != NOT_FOUND || hasCode(e, "NoSuchBucket")) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /** The markers of deleted files stay, since they hold nothing. */
+  @Override
+  public void deleteEarlierVersions(String folder) throws IOException {
+    ListObjectVersionsRequest.Builder request =
+        ListObjectVersionsRequest.builder().bucket(bucket).prefix(prefix + folder);
+    while (true) {
+      ListObjectVersionsRequest next = request.build();
+      ListObjectVersionsResponse page =
+          retries.run(
+              "list the versions that bucket " + bucket + " keeps", () -> listVersions(next));
+      for (ObjectVersion each : page.versions()) {
+        if (Boolean.FALSE.equals(each.isLatest())) {
+          retries.run(
+              "delete an earlier version that bucket " + bucket + " keeps",
+              () -> deleteIfThere(each.key(), each.versionId()));
+        }
+      }
+      // A store that lacks this listing may answer with an ordinary one, which has no such marker.
+      if (!Boolean.TRUE.equals(page.isTruncated()) || page.nextKeyMarker() == null) {
+        return;
+      }
+      request.keyMarker(page.nextKeyMarker()).versionIdMarker(page.nextVersionIdMarker());
+    }
+  }
+
+  /** A bucket that has never kept versions needs neither this listing nor the right to it. */
+  private ListObjectVersionsResponse listVersions(ListObjectVersionsRequest request) {
+    try {
+      return client.listObjectVersions(request);
+    } catch (S3Exception e) {
+      if (namesVersions || !(isNotImplemented(e) || REFUSALS.contains(e.statusCode()))) {
+        throw e;
+      }
+      return ListObjectVersionsResponse.builder().build();
+    }
+  }
+
+  /** A store sorts its keys by their bytes. */
+  private static int compareKeys(String one, String other) {
+    return Arrays.compareUnsigned(one.getBytes(UTF_8), other.getBytes(UTF_8));
   }
 
   @Override

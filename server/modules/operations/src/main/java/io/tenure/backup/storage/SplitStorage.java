@@ -49,6 +49,11 @@ public record SplitStorage(BackupStorage main, Map<String, BackupStorage> parts)
   }
 
   @Override
+  public void deleteEarlierVersions(String folder) throws IOException {
+    main.deleteEarlierVersions(folder);
+  }
+
+  @Override
   public void close() {
     main.close();
     parts.values().forEach(BackupStorage::close);

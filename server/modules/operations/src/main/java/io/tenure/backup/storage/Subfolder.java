@@ -43,4 +43,9 @@ record Subfolder(BackupStorage whole, String start) implements BackupStorage {
   public void delete(String name) throws IOException {
     whole.delete(start + name);
   }
+
+  @Override
+  public void deleteEarlierVersions(String folder) throws IOException {
+    whole.deleteEarlierVersions(start + folder);
+  }
 }

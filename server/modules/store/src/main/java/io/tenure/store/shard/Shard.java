@@ -100,7 +100,7 @@ public final class Shard implements Machine {
   private final DeploymentMark mark;
   private long lastTickNanos;
 
-  /** Null unless this node has an archive for the shard. */
+  /** Null in a shard that runs outside a node, and so can have no archive. */
   private ArchiveDuties archive;
 
   /** A shard that is home to every name, wakes no objects for their alarms, and moves none. */
@@ -172,10 +172,10 @@ public final class Shard implements Machine {
     return this;
   }
 
-  /** While this replica leads, the shard keeps its history. To be called before any entry. */
+  /** The sink says whether the shard keeps its history. To be called before any entry. */
   public Shard archivingTo(HistorySink sink) {
     archive = new ArchiveDuties(parts, ledger, batcher, sink);
-    purging.archivedRound = () -> sink.purgedRound(parts.group());
+    purging.archivedRound = archive::purgedRound;
     return this;
   }
 
@@ -201,6 +201,8 @@ public final class Shard implements Machine {
     switch (message) {
       case Batch batch -> submit(from, batch);
       case Question question when !Lengths.fits(question.getObject()) -> {}
+      case Question question when archive != null && archive.putsOff(question) ->
+          leadership.decline(from, question);
       case Question question when mark.takes(question) -> mark.consider(from, question);
       case Question question when BackupRequests.includes(question) ->
           backups.consider(from, question);
@@ -496,6 +498,7 @@ public final class Shard implements Machine {
             .setKeyClock(ledger.keys.clock())
             .setCommitMillis((int) NANOSECONDS.toMillis(batcher.commitNanos()))
             .setBeatNanos((int) batcher.beat().periodNanos())
+            .setAllowedBytesPerSecond(archive == null ? 0 : archive.allowedBytesPerSecond())
             .setLeaderNanos(loop.nanoTime());
     ledger.heirs.describe(batch.getTenancy(), result);
     if (verdict == Verdict.APPLIED) {
@@ -545,7 +548,7 @@ public final class Shard implements Machine {
     held.leaderChanged();
     survey.leaderChanged();
     if (archive != null) {
-      archive.leaderChanged(leadership.leads());
+      archive.leaderChanged(leadership.leads(), term);
     }
     if (leadership.leads()) {
       expiry.startGraceForLiving(ledger.tenancies.alive(), loop.nanoTime());

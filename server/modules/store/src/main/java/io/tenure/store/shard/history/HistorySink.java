@@ -14,6 +14,9 @@ public interface HistorySink {
   /** How much may wait for the archive, before further changes are no longer kept. */
   long mostBytes();
 
+  /** Whether the shard is to keep its history, whether or not this node can deliver it. */
+  boolean keeps(int shard);
+
   /** Is called ten times a second, for as long as the replica leads. */
   void leads(HistorySource source);
 

@@ -68,12 +68,16 @@ public final class HistorySource {
   private final Ledger ledger;
   private final ProposalBatcher batcher;
   private final HistoryClock clock;
+  private final long term;
   private volatile HistoryState latest;
   private volatile PurgeState purges = PurgeState.getDefaultInstance();
   private volatile boolean isAwaited;
+  private volatile boolean isFailing;
   private volatile boolean hasEnded;
 
-  HistorySource(Machine.Parts parts, Ledger ledger, ProposalBatcher batcher, HistoryClock clock) {
+  HistorySource(
+      Machine.Parts parts, Ledger ledger, ProposalBatcher batcher, HistoryClock clock, long term) {
+    this.term = term;
     this.parts = parts;
     this.ledger = ledger;
     this.batcher = batcher;
@@ -98,6 +102,10 @@ public final class HistorySource {
     return parts.group();
   }
 
+  public long term() {
+    return term;
+  }
+
   public boolean hasEnded() {
     return hasEnded;
   }
@@ -115,6 +123,15 @@ public final class HistorySource {
   /** Whether an operator's command waits for changes that have come since {@link #confirm}. */
   public boolean isAwaited() {
     return isAwaited;
+  }
+
+  /** Says whether the last attempt to deliver has failed. Writes are then not slowed. */
+  public void setFailing(boolean hasFailed) {
+    isFailing = hasFailed;
+  }
+
+  boolean isFailing() {
+    return isFailing;
   }
 
   /** Logs an entry, so that even an idle shard's history reaches the present. */

@@ -63,6 +63,43 @@ public final class Scrub {
     return left.build();
   }
 
+  /**
+   * For an object that has been erased so often. Its keys' results outlast an erasure, and so may
+   * its reasons for refusing messages.
+   */
+  public static ObjectPiece ofEarlierLives(ObjectPiece piece, long erasures) {
+    ObjectPiece.Builder left = piece.toBuilder().clearRows();
+    for (ObjectPiece.Row row : piece.getRowsList()) {
+      if (mayBeEarlier(row.getKey(), row.getValue(), erasures)) {
+        ofRow(row.getKey(), row.getValue())
+            .ifPresent(it -> left.addRows(row.toBuilder().setValue(it)));
+      } else {
+        left.addRows(row);
+      }
+    }
+    return left.build();
+  }
+
+  /** The same for a change to one of its rows or to its lease. */
+  public static Change ofEarlierLives(Change change, long erasures) {
+    RowChange row = change.getRow();
+    return row.hasValue() && mayBeEarlier(row.getKey(), row.getValue(), erasures)
+        ? of(change)
+        : change;
+  }
+
+  private static boolean mayBeEarlier(ByteString key, ByteString value, long erasures) {
+    return switch (RowKey.of(key.toByteArray())) {
+      case RowKey.KeyResultRow _, RowKey.HashedResultRow _ ->
+          Records.parse(KeyRecord.parser(), value).getErasures() < erasures;
+      case RowKey.SeriesRow(String object, int seriesBytes) ->
+          key.startsWith(ByteString.copyFrom(Rows.state(object)))
+              && key.size() > seriesBytes
+              && key.byteAt(seriesBytes) == StateKeys.LAST_RECEIVED;
+      default -> false;
+    };
+  }
+
   /** Whether {@link #ofState} keeps none of the rows that this writes or deletes. */
   private static boolean changesOnlyDroppedState(RowChange row) {
     ByteString key = row.getKey();

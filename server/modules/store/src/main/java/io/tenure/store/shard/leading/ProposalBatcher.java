@@ -53,8 +53,8 @@ public final class ProposalBatcher {
   private CommitLatency latency = new CommitLatency();
   private int nextBytes;
 
-  /** Null unless the shard has an archive. */
-  public Supplier<HistoryStamp> stamps;
+  /** Gives null unless the shard keeps its history. */
+  public Supplier<HistoryStamp> stamps = () -> null;
 
   public ProposalBatcher(Log log, Loop loop, Leadership leadership) {
     this.log = log;
@@ -177,11 +177,12 @@ public final class ProposalBatcher {
     long nowNanos = loop.nanoTime();
     entryPace.proposed(nowNanos);
     latency.proposed(next.getNumber(), nowNanos);
-    if (stamps != null) {
-      next.setHistory(stamps.get());
+    HistoryStamp stamp = stamps.get();
+    if (stamp != null) {
+      next.setHistory(stamp);
     }
     log.propose(next.setTerm(leadership.term()).build());
-    next.clearCommands().clearTrialLeases().setNumber(next.getNumber() + 1);
+    next.clearCommands().clearTrialLeases().clearHistory().setNumber(next.getNumber() + 1);
     nextBytes = 0;
   }
 }

@@ -20,6 +20,11 @@ class HistoryClockTest {
       new HistoryClock(
           new HistorySink() {
             @Override
+            public boolean keeps(int shard) {
+              return true;
+            }
+
+            @Override
             public long wallNanos() {
               return wallNanos;
             }
