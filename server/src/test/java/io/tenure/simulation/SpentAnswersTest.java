@@ -45,7 +45,11 @@ class SpentAnswersTest {
 
     @Override
     protected void onAlarm(Alarm alarm) {
-      ask(alarm.name());
+      if (alarm.name().equals("through a broker")) {
+        object(Clerk.class, "broker").independently("errand").call(Clerk::ask, "half done");
+      } else {
+        ask(alarm.name());
+      }
     }
 
     public void ask(String turn) {
@@ -148,6 +152,18 @@ class SpentAnswersTest {
 
     assertThat(results.getFirst().value().toStringUtf8()).contains("DONE");
     assertThat(kept).isEmpty();
+  }
+
+  /** The broker hears that its own call is spent, and does not pass that on. */
+  @Test
+  void aHalfDoneCalleeIsGivenUp_itsOwnCalleeDropsItsAnswer_expectedToFail() {
+    bench.call(CLERK, "begin", Map.of("turn", "through a broker"));
+    bench.world.runFor(3_000);
+    bench.call(CLERK, Methods.DELETE, Map.of());
+    bench.world.runFor(60_000);
+
+    assertThat(lookups()).isPositive();
+    assertThat(kept).isNotEmpty();
   }
 
   private void begin(String turn) {

@@ -26,7 +26,11 @@ public record Receipts(
     /** Some of its replicas have not been scrubbed since the round. */
     SCRUB,
     /** Its replicas have been, but it has files that no scrub covers. */
-    OTHER_FILES
+    OTHER_FILES,
+    /**
+     * A shard that it leads has second copies of objects, and an erasure reaches only the first.
+     */
+    SECOND_COPIES
   }
 
   /** A node of format 5 does not report all its files, so nothing is over before the upgrade is. */
@@ -55,14 +59,19 @@ public record Receipts(
   }
 
   private Lack lackOf(NodeInfo node) {
-    ScrubReport said = vitals.apply(node.getId()).map(Vitals::getScrubs).orElse(null);
-    if (said == null) {
+    Optional<Vitals> reported = vitals.apply(node.getId());
+    if (reported.isEmpty()) {
       return Lack.REPORT;
-    } else if (said.getRound() < round || !knowsItsShards(node, said)) {
-      return Lack.SCRUB;
     }
-    return said.getSetAsideCount() > 0 && !allowedRegions.contains(node.getRegion())
-        ? Lack.OTHER_FILES
+    ScrubReport said = reported.get().getScrubs();
+    if (said.getRound() < round || !knowsItsShards(node, said)) {
+      return Lack.SCRUB;
+    } else if (said.getSetAsideCount() > 0 && !allowedRegions.contains(node.getRegion())) {
+      return Lack.OTHER_FILES;
+    }
+    // A jurisdiction has waited for those of its own objects before its purge began.
+    return allowedRegions.isEmpty() && reported.get().getSecondCopiesCount() > 0
+        ? Lack.SECOND_COPIES
         : Lack.NOTHING;
   }
 

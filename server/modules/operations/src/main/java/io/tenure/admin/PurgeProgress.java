@@ -95,6 +95,10 @@ final class PurgeProgress {
             "Nodes have set folders aside, or have other files that no scrub covers, which ./tenure status names: %s.",
             receipts.nodesThatLack(Lack.OTHER_FILES))
         .ifPresent(unreached::add);
+    sentence(
+            "Stores have second copies of objects, which no erasure looks into, and which ./tenure status names: %s.",
+            receipts.nodesThatLack(Lack.SECOND_COPIES))
+        .ifPresent(unreached::add);
     Optional<Wait> wait =
         waitOfShards(round, receipts)
             .or(() -> waitOfStores(busy))
@@ -131,7 +135,7 @@ final class PurgeProgress {
       return Optional.of(
           new Wait(
               "Shards that are still dropping history: %s.".formatted(someOf(archiving)),
-              Stream.concat(leaderless().stream(), archiveTroublesOfLeadersOf(archiving))
+              Stream.concat(leaderless().stream(), archiveObstaclesOfLeadersOf(archiving))
                   .toList()));
     }
     return Optional.empty();
@@ -153,10 +157,10 @@ final class PurgeProgress {
     return node.getLeadsList().contains(shard);
   }
 
-  private Stream<String> archiveTroublesOfLeadersOf(List<Integer> shards) {
+  private Stream<String> archiveObstaclesOfLeadersOf(List<Integer> shards) {
     return sightings.values().stream()
         .filter(node -> shards.stream().anyMatch(it -> leads(node, it)))
-        .flatMap(node -> node.getVitals().getArchiveTroublesList().stream())
+        .flatMap(node -> node.getVitals().getArchive().getPurgeObstaclesList().stream())
         .distinct()
         .limit(Words.MOST_NAMED);
   }
@@ -193,7 +197,7 @@ final class PurgeProgress {
         new Wait(
             "The archive is being checked for files that were written late.",
             Stream.concat(
-                    leaderless().stream(), archiveTroublesOfLeadersOf(shardsWithout(_ -> false)))
+                    leaderless().stream(), archiveObstaclesOfLeadersOf(shardsWithout(_ -> false)))
                 .toList()));
   }
 

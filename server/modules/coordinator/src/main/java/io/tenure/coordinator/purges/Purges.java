@@ -2,6 +2,7 @@ package io.tenure.coordinator.purges;
 
 import io.tenure.cluster.Layout;
 import io.tenure.coordinator.membership.Census;
+import io.tenure.wire.Archives;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.ClusterMapOrBuilder;
 import io.tenure.wire.Generations;
@@ -79,7 +80,8 @@ public final class Purges {
     }
     while (map.getPurgesCount() > 0
         && map.getPurges(0).getRound() <= map.getEndedPurgeRound()
-        && doAllShardsSay(it -> it.getArchivedRound() >= map.getPurges(0).getRound())) {
+        && doAllShardsSay(it -> it.getArchivedRound() >= map.getPurges(0).getRound())
+        && Archives.hasPurged(map, map.getPurges(0).getRound())) {
       map.removePurges(0);
     }
   }
