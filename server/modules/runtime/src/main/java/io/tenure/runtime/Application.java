@@ -10,10 +10,10 @@ import io.tenure.runtime.loading.JarDigest;
 import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.loading.JarScan;
 import io.tenure.runtime.sandbox.OwnThreads;
+import io.tenure.runtime.shapes.DeclaredMigration;
 import io.tenure.runtime.shapes.Place;
 import io.tenure.runtime.values.DeclaredTypes;
 import io.tenure.runtime.values.ValueCodec;
-import io.tenure.wire.SqlMigration;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -63,7 +63,7 @@ public final class Application {
   /** Null until they are needed. */
   private List<Place> places;
 
-  private List<SqlMigration> migrationsOfJars = List.of();
+  private List<DeclaredMigration> migrationsOfJars = List.of();
 
   private volatile String digest = "";
 
@@ -208,9 +208,9 @@ public final class Application {
   }
 
   /** The SQL migrations that its constructors declare. It throws as {@link #places} does. */
-  public synchronized List<SqlMigration> migrations() {
+  public synchronized List<DeclaredMigration> migrations() {
     var _ = places();
-    List<SqlMigration> found = new ArrayList<>(migrationsOfJars);
+    List<DeclaredMigration> found = new ArrayList<>(migrationsOfJars);
     scripts.forEach(script -> found.addAll(script.migrations()));
     return found;
   }

@@ -9,7 +9,7 @@ import io.tenure.api.Json;
 import io.tenure.api.spi.ObjectContext;
 import io.tenure.runtime.fields.DeclaredFields;
 import io.tenure.runtime.fields.GuardedState;
-import io.tenure.wire.SqlMigration;
+import io.tenure.runtime.shapes.DeclaredMigration;
 import java.lang.reflect.Type;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -54,7 +54,7 @@ final class FieldSurvey extends UserObject {
     return refusedCell;
   }
 
-  List<SqlMigration> migrations(String typeName) {
+  List<DeclaredMigration> migrations(String typeName) {
     return database == null ? List.of() : database.rehearseMigrations(typeName);
   }
 

@@ -3,13 +3,13 @@ package io.tenure.runtime;
 import io.tenure.api.Effect;
 import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.sandbox.OwnThreads;
+import io.tenure.runtime.shapes.DeclaredMigration;
 import io.tenure.runtime.shapes.Place;
 import io.tenure.runtime.shapes.Shape;
 import io.tenure.runtime.values.DeclaredTypes;
 import io.tenure.runtime.values.TypeShapes;
 import io.tenure.runtime.values.UnfitValue;
 import io.tenure.runtime.values.ValueCodec;
-import io.tenure.wire.SqlMigration;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
@@ -34,7 +34,7 @@ import java.util.function.Function;
  * initializers, so it is done in classes of their own, which are thrown away.
  */
 final class JavaPlaces {
-  record Found(List<Place> places, List<SqlMigration> migrations) {}
+  record Found(List<Place> places, List<DeclaredMigration> migrations) {}
 
   private static final Duration TIME_LIMIT = Duration.ofSeconds(30);
 
@@ -44,7 +44,7 @@ final class JavaPlaces {
   private final JarLoader loader;
   private final DeclaredTypes types;
   private final List<Place> places = new ArrayList<>();
-  private final List<SqlMigration> migrations = new ArrayList<>();
+  private final List<DeclaredMigration> migrations = new ArrayList<>();
 
   /** A method to which the code sends has its name here, even if it is given by a reference. */
   private final Set<String> texts = new HashSet<>();

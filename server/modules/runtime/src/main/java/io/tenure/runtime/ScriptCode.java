@@ -1,6 +1,6 @@
 package io.tenure.runtime;
 
-import io.tenure.wire.SqlMigration;
+import io.tenure.runtime.shapes.DeclaredMigration;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +33,7 @@ public interface ScriptCode {
   JsonNode manifest();
 
   /** Runs its constructors in a process of its own, to learn which SQL migrations they declare. */
-  List<SqlMigration> migrations();
+  List<DeclaredMigration> migrations();
 
   /** Names all the types that are deployed with it. This comes before any turn. */
   void setSiblings(Map<String, Class<?>> javaTypes, Map<String, ObjectType> scriptTypes);

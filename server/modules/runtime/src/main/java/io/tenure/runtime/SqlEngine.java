@@ -3,7 +3,7 @@ package io.tenure.runtime;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Sql;
 import io.tenure.runtime.fields.GuardedState;
-import io.tenure.wire.SqlMigration;
+import io.tenure.runtime.shapes.DeclaredMigration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
@@ -28,7 +28,7 @@ public interface SqlEngine {
      * Tries the declared migrations on an empty database, outside any turn, and describes them. One
      * that fails even there can have run nowhere, and is left out with all that follow it.
      */
-    List<SqlMigration> rehearseMigrations(String type);
+    List<DeclaredMigration> rehearseMigrations(String type);
 
     boolean hasWritten();
 

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.tenure.runtime.shapes.DeclaredMigration;
 import io.tenure.runtime.shapes.Place;
 import io.tenure.runtime.shapes.Place.Kind;
 import io.tenure.runtime.shapes.Shape;
 import io.tenure.runtime.shapes.Shape.IfAbsent;
 import io.tenure.runtime.shapes.ShapeHistory;
-import io.tenure.wire.SqlMigration;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -65,7 +65,7 @@ class JavaPlacesTest {
             tuple("", Kind.EFFECT, "App$Notice", 1));
     assertThat(application.places().getFirst().shapes()).containsOnlyKeys(1, 2);
     assertThat(application.migrations())
-        .extracting(SqlMigration::getType, SqlMigration::getVersion)
+        .extracting(DeclaredMigration::type, DeclaredMigration::version)
         .containsExactly(tuple("bank", 1));
     assertThat(bankOf(application).call("made")).isEqualTo("1");
   }

@@ -3,6 +3,7 @@ package io.tenure.code.local;
 import com.google.protobuf.ByteString;
 import io.tenure.code.Bundles;
 import io.tenure.runtime.Application;
+import io.tenure.runtime.shapes.DeclaredMigration;
 import io.tenure.runtime.shapes.ShapeBytes;
 import io.tenure.wire.SqlMigration;
 import io.tenure.wire.SqlMigrationRecord;
@@ -43,7 +44,18 @@ final class AdmittedShapes {
   }
 
   List<SqlMigration> migrationsOf(Application application) {
-    return migrations.computeIfAbsent(application, Application::migrations);
+    return migrations.computeIfAbsent(
+        application, it -> it.migrations().stream().map(AdmittedShapes::onWire).toList());
+  }
+
+  private static SqlMigration onWire(DeclaredMigration migration) {
+    return SqlMigration.newBuilder()
+        .setType(migration.type())
+        .setVersion(migration.version())
+        .setChecksum(migration.checksum())
+        .setIsReplacement(migration.isReplacement())
+        .setUnknownName(migration.unknownName())
+        .build();
   }
 
   boolean includes(Application application) {

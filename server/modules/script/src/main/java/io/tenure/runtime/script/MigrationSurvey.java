@@ -9,8 +9,8 @@ import io.tenure.runtime.RoomDocument;
 import io.tenure.runtime.RoomInstance;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.fields.GuardedState;
+import io.tenure.runtime.shapes.DeclaredMigration;
 import io.tenure.runtime.sql.ObjectSql;
-import io.tenure.wire.SqlMigration;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,8 +44,8 @@ final class MigrationSurvey extends ScriptObject {
   }
 
   /** Its process serves no turn, so none meets what these constructors have left in a module. */
-  static List<SqlMigration> of(Collection<ScriptType> types, NodeProgram program) {
-    List<SqlMigration> found = new ArrayList<>();
+  static List<DeclaredMigration> of(Collection<ScriptType> types, NodeProgram program) {
+    List<DeclaredMigration> found = new ArrayList<>();
     Worker worker = program.start("turns");
     try {
       for (ScriptType type : types) {
@@ -61,7 +61,7 @@ final class MigrationSurvey extends ScriptObject {
     }
   }
 
-  private List<SqlMigration> findMigrations() {
+  private List<DeclaredMigration> findMigrations() {
     var ended = new CompletableFuture<Void>();
     var _ =
         ended

@@ -6,10 +6,10 @@ import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.Environment;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.ScriptCode;
+import io.tenure.runtime.shapes.DeclaredMigration;
 import io.tenure.runtime.shapes.Place;
 import io.tenure.runtime.shapes.ShapeBytes;
 import io.tenure.runtime.sql.TypeSql;
-import io.tenure.wire.SqlMigration;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -113,7 +113,7 @@ public final class ScriptBundle implements ScriptCode {
   }
 
   @Override
-  public List<SqlMigration> migrations() {
+  public List<DeclaredMigration> migrations() {
     return manifest.path("usesSql").asBoolean(false)
         ? MigrationSurvey.of(types.values(), program)
         : List.of();

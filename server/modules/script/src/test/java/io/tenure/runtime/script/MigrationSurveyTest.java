@@ -16,7 +16,7 @@ class MigrationSurveyTest {
     var application = Application.load(List.of(Projects.build("../typescript/test/zoo")));
     try {
       assertThat(application.migrations())
-          .extracting(it -> it.getType() + it.getVersion() + (it.getIsReplacement() ? "-" : ""))
+          .extracting(it -> it.type() + it.version() + (it.isReplacement() ? "-" : ""))
           .contains("memo1", "notes1", "notes2-", "notes3-");
     } finally {
       application.retireScripts();

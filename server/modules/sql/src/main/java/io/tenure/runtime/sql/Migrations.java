@@ -7,7 +7,7 @@ import io.tenure.runtime.HostFault;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Violation;
-import io.tenure.wire.SqlMigration;
+import io.tenure.runtime.shapes.DeclaredMigration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -158,8 +158,8 @@ public final class Migrations {
   }
 
   /** See {@link io.tenure.runtime.SqlEngine.Database#rehearseMigrations}. */
-  List<SqlMigration> rehearse(String type, InstantSource clock) {
-    List<SqlMigration> sound = new ArrayList<>();
+  List<DeclaredMigration> rehearse(String type, InstantSource clock) {
+    List<DeclaredMigration> sound = new ArrayList<>();
     if (scripts.isEmpty() || SqliteLibrary.problem().isPresent()) {
       return sound;
     }
@@ -168,13 +168,12 @@ public final class Migrations {
     try {
       for (MigrationScript script : scripts) {
         sound.add(
-            SqlMigration.newBuilder()
-                .setType(type)
-                .setVersion(sound.size() + 1)
-                .setChecksum(Checksums.ofTokens(script.text()))
-                .setIsReplacement(script.kind() == Kind.REPLACEMENT)
-                .setUnknownName(script.rehearseOn(connection).map(Limits::shorten).orElse(""))
-                .build());
+            new DeclaredMigration(
+                type,
+                sound.size() + 1,
+                Checksums.ofTokens(script.text()),
+                script.kind() == Kind.REPLACEMENT,
+                script.rehearseOn(connection).map(Limits::shorten).orElse("")));
       }
     } catch (SqlException | Violation _) {
       // Its objects say why when they meet it.

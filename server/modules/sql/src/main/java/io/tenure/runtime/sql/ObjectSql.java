@@ -6,7 +6,7 @@ import io.tenure.runtime.SqlEngine;
 import io.tenure.runtime.UserObject;
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.fields.GuardedState;
-import io.tenure.wire.SqlMigration;
+import io.tenure.runtime.shapes.DeclaredMigration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
@@ -74,7 +74,7 @@ public final class ObjectSql implements SqlEngine.Database {
   }
 
   @Override
-  public List<SqlMigration> rehearseMigrations(String typeName) {
+  public List<DeclaredMigration> rehearseMigrations(String typeName) {
     return migrations.rehearse(typeName, clock);
   }
 

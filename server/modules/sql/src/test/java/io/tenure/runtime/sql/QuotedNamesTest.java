@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.runtime.MemoryState;
-import io.tenure.wire.SqlMigration;
+import io.tenure.runtime.shapes.DeclaredMigration;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.InstantSource;
@@ -92,7 +92,7 @@ class QuotedNamesTest {
     String condition = "DELETE FROM books WHERE \"shelf\" <> 'top'";
 
     assertThat(of(tables, price, guest, condition, "CREATE TABEL", STOCK).rehearse("shop", CLOCK))
-        .extracting(SqlMigration::getUnknownName)
+        .extracting(DeclaredMigration::unknownName)
         .containsExactly("", "no such column: price", "", "no such column: shelf");
   }
 
