@@ -23,6 +23,14 @@ test("an effect that fails breaks its response off", async () => {
   await expect(print("lines=1&width=4&fails=1")).rejects.toThrow("broken off");
 });
 
+test("an emoji may be divided between two writes, but half of one breaks the response off", async () => {
+  const spell = (query: string) => feed.fetch(`/spell?${query}`, { method: "POST" });
+
+  expect(await (await spell("from=0&to=4")).text()).toBe("a🎉b");
+  await expect(spell("from=0&to=2")).rejects.toThrow("broken off");
+  await expect(spell("from=2&to=4")).rejects.toThrow("broken off");
+});
+
 test("only an effect of the same turn can be streamed", async () => {
   await expect(feed.fetch("/foreign", { method: "POST" })).rejects.toThrow("this turn has started");
 });

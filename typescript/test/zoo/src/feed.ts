@@ -31,6 +31,13 @@ const print = effect("print", async ({ lines, width, pause, fails }: Order, { wr
   return "printed";
 });
 
+/** Writes some UTF-16 units of a text, one at a time. */
+const spell = effect("spell", async ({ from, to }: { from: number; to: number }, { write }) => {
+  for (const unit of "a🎉b".slice(from, to).split("")) {
+    await write(unit);
+  }
+});
+
 /** Streamed responses. */
 export class Feed extends DurableObject {
   #outcome = this.cell("outcome", "");
@@ -41,6 +48,9 @@ export class Feed extends DurableObject {
     if (pathname === "/events") {
       // A copy is a stream too.
       return new Response(null, eventStream(given("after"), { headers: { "x-note": "live" } }));
+    } else if (pathname === "/spell") {
+      const units = { from: given("from"), to: given("to") };
+      return streamOf(this.startEffect(spell, units), "text/plain");
     } else if (pathname === "/foreign") {
       return streamOf("no such key", "text/plain");
     }

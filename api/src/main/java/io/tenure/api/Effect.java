@@ -58,7 +58,7 @@ public interface Effect {
      */
     boolean write(byte[] bytes) throws InterruptedException;
 
-    /** The same for text, in UTF-8. */
+    /** The same for text, in UTF-8. A surrogate pair may be divided between two writes. */
     default boolean write(String text) throws InterruptedException {
       return write(text.getBytes(UTF_8));
     }

@@ -28,12 +28,26 @@ class StreamsTest {
       }
     }
 
+    /** Writes some UTF-16 units of a text, one at a time. */
+    record Spell(int from, int to) implements Effect {
+      @Override
+      public Object run(Context context) throws InterruptedException {
+        for (int i = from; i < to; i++) {
+          context.write("a🎉b".substring(i, i + 1));
+        }
+        return null;
+      }
+    }
+
     @Override
     protected WebResponse onRequest(WebRequest request) {
       return switch (request.path()) {
         case "/say" ->
             streamOf(startEffect(new Say(request.text())), "text/plain")
                 .withHeader("x-voice", "low");
+        case "/whole" -> streamOf(startEffect(new Spell(0, 4)), "text/plain");
+        case "/start" -> streamOf(startEffect(new Spell(0, 2)), "text/plain");
+        case "/end" -> streamOf(startEffect(new Spell(2, 4)), "text/plain");
         case "/events" -> WebResponse.events(1);
         default -> streamOf("no such key", "text/plain");
       };
@@ -58,6 +72,15 @@ class StreamsTest {
         .isInstanceOf(ObjectFailedException.class);
     assertThatThrownBy(() -> request(WebRequest.of("POST", "/other")))
         .hasMessageContaining("that this turn has started");
+  }
+
+  @Test
+  void anEmojiIsDividedBetweenTwoWrites_itArrivesWhole_butHalfOfOneFailsTheRequest() {
+    assertThat(request(WebRequest.of("POST", "/whole")).bodyText()).isEqualTo("a🎉b");
+    assertThatThrownBy(() -> request(WebRequest.of("POST", "/start")))
+        .isInstanceOf(ObjectFailedException.class);
+    assertThatThrownBy(() -> request(WebRequest.of("POST", "/end")))
+        .isInstanceOf(ObjectFailedException.class);
   }
 
   @Test

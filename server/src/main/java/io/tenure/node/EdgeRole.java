@@ -61,6 +61,8 @@ final class EdgeRole {
             CompletableFuture.delayedExecutor(notice.plus(patience).toMillis(), MILLISECONDS, loop)
                 .execute(lane::giveUpCalls));
     CompletableFuture.delayedExecutor(notice.toMillis(), MILLISECONDS).execute(drainer::begin);
+    CompletableFuture.delayedExecutor(notice.plus(patience).toMillis(), MILLISECONDS)
+        .execute(drainer::breakOffBodies);
     return drainer::isOver;
   }
 

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.system.Clusters;
+import io.tenure.system.NodeJs;
 import io.tenure.testkit.Call;
 import io.tenure.testkit.Cluster;
 import io.tenure.testkit.Keys;
 import io.tenure.testkit.Name;
+import io.tenure.testkit.Node;
 import io.tenure.testkit.Patience;
+import io.tenure.testkit.Program;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,12 +22,15 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Streamed responses reach a client at edge b, from the Feed of typescript/test/zoo. */
@@ -101,6 +107,27 @@ class StreamsTest {
 
       assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII))
           .endsWith("\r\n\r\n0.\n1.\n");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theEdgeStopsOrIsKilled_aClientOfHttp10OrNodesHttp2GetsAnError(boolean isKilled) {
+    Path script = NodeJs.prepare("testing/system-tests/javascript").resolve("lost-edge.js");
+    String url = cluster.edge("b").url().resolve(pathOf(ENDLESS)).toString();
+    Path log = cluster.folder().resolve("lost-edge-" + isKilled + ".log");
+    try (Program client = Program.start(log, List.of("node", script.toString(), url))) {
+      Patience.await("both bodies").until(() -> client.output().contains("reading"));
+      Node edge = cluster.node("b-node-1");
+
+      if (isKilled) {
+        edge.kill();
+      } else {
+        edge.terminate();
+      }
+
+      assertThat(client.awaitExit()).as(client::output).isZero();
+      edge.awaitEnd();
     }
   }
 

@@ -34,6 +34,13 @@ public final class ConnectionDrainer {
     listener.close().addListener(_ -> ring(0));
   }
 
+  /** The process is about to end, and the bodies that are still being streamed will not. */
+  public void breakOffBodies() {
+    for (Channel client : clients) {
+      client.eventLoop().execute(() -> UnfinishedBodies.breakOffOn(client));
+    }
+  }
+
   public boolean isOver() {
     return !listener.isOpen() && clients.isEmpty();
   }

@@ -186,6 +186,7 @@ final class Http2Connection extends ChannelDuplexHandler {
 
   @Override
   public void close(ChannelHandlerContext context, ChannelPromise promise) {
+    UnfinishedBodies.breakOffOn(context.channel());
     goAway(Http2Error.NO_ERROR);
     context.close(promise);
   }

@@ -384,9 +384,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   }
 
   /** Sends the last bytes of a response that was begun with {@link #headOf}. */
-  void endStream(ByteBuf last) {
+  void endStream(ByteBuf last, ChannelFutureListener whenSent) {
     settleEnding();
-    send(last, _ -> {});
+    send(last, whenSent);
   }
 
   private void settleEnding() {

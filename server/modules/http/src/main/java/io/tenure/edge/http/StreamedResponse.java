@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.ChannelOption;
 import io.netty.util.concurrent.Future;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
@@ -44,7 +43,7 @@ abstract sealed class StreamedResponse implements Subscriber
   /** HTTP/2 has frames of its own, and for HTTP/1.0 the connection's end is the body's. */
   private final boolean hasChunks;
 
-  private final ChannelFutureListener leaveOnClose = _ -> leave();
+  private final ChannelFutureListener leaveOnClose = _ -> closed();
   private RoomMember seat;
   private Future<?> ticker;
   private boolean hasBegun;
@@ -110,6 +109,9 @@ abstract sealed class StreamedResponse implements Subscriber
   final void begin() {
     if (!hasBegun && !hasLeft) {
       hasBegun = true;
+      if (!hasChunks) {
+        UnfinishedBodies.begin(channel);
+      }
       client.context().write(client.headOf(head), client.context().voidPromise());
       flushSoon();
     }
@@ -174,7 +176,7 @@ abstract sealed class StreamedResponse implements Subscriber
   private void sendEnd() {
     ByteBuf last = channel.alloc().ioBuffer(FRAMING_BYTES);
     last.writeCharSequence(hasChunks ? "0\r\n\r\n" : "", US_ASCII);
-    client.endStream(last);
+    client.endStream(last, _ -> UnfinishedBodies.end(channel));
   }
 
   /** Before the head has left, the client can still be told why. */
@@ -196,11 +198,12 @@ abstract sealed class StreamedResponse implements Subscriber
 
   private void close() {
     client.context().flush();
-    if (!hasChunks && !(channel instanceof StreamChannel) && channel.isOpen()) {
-      // Only a reset tells such a client that the body is not whole.
-      channel.config().setOption(ChannelOption.SO_LINGER, 0);
-    }
-    channel.close();
+    channel.close().addListener(leaveOnClose);
+  }
+
+  private void closed() {
+    leave();
+    UnfinishedBodies.end(channel);
   }
 
   private void leave() {

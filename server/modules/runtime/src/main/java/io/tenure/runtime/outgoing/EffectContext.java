@@ -22,6 +22,8 @@ final class EffectContext implements Effect.Context {
   private final Environment environment;
   private final Function<Type, ValueCodec> codecs;
   private final Set<String> stepNames = ConcurrentHashMap.newKeySet(0);
+  private final StreamedText streamed = new StreamedText();
+  private volatile boolean isUnread;
   private volatile Violation unreadableStep;
 
   EffectContext(EffectRun run, Environment environment, Function<Type, ValueCodec> codecs) {
@@ -52,7 +54,26 @@ final class EffectContext implements Effect.Context {
 
   @Override
   public boolean write(byte[] bytes) throws InterruptedException {
-    return EffectSteps.await(run.progress().write(ByteString.copyFrom(bytes)));
+    streamed.requireWhole();
+    return send(bytes);
+  }
+
+  @Override
+  public boolean write(String text) throws InterruptedException {
+    return send(streamed.encode(text));
+  }
+
+  private boolean send(byte[] bytes) throws InterruptedException {
+    boolean isRead = EffectSteps.await(run.progress().write(ByteString.copyFrom(bytes)));
+    isUnread = !isRead;
+    return isRead;
+  }
+
+  /** An effect may stop anywhere once nobody reads its response. */
+  void requireWholeText() {
+    if (!isUnread) {
+      streamed.requireWhole();
+    }
   }
 
   @Override

@@ -55,6 +55,7 @@ public final class Effects {
       effect = restore(run.effect().className(), run.effect().json());
       Object value = effect.run(context);
       context.throwIfUnreadable();
+      context.requireWholeText();
       ByteString json = JsonEncoder.EFFECT_RESULTS.encode(value);
       return new Outcome.Returned(AcceptedJson.accept(json, "an effect's result"));
     } catch (InterruptedException _) {
