@@ -256,4 +256,8 @@ final class HostRole {
             });
     return tagged;
   }
+
+  Optional<String> codeSignedFor() {
+    return follower.signedFor();
+  }
 }

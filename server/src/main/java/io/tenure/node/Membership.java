@@ -306,9 +306,13 @@ final class Membership implements Member.Owner {
 
   @Override
   public Report.Builder duties() {
-    Report.Builder report = Report.newBuilder();
+    Report.Builder report =
+        Report.newBuilder().addAllOperatorKeys(wiring.transport.warrants.keysToPublish());
     replicas.ifPresent(own -> report.addAllLed(own.led()).addAllCatchingUp(own.catchingUp()));
     host.ifPresent(own -> report.putAllTraffic(own.traffic()));
+    if (Generations.lacksAncestors(wiring.layout().map())) {
+      host.flatMap(HostRole::codeSignedFor).ifPresent(report::setCodeSignedFor);
+    }
     return report;
   }
 

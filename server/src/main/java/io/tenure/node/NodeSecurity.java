@@ -42,6 +42,7 @@ final class NodeSecurity {
   private final MeterRegistry meters;
   private final Optional<Reloading<NodeCredentials>> links;
   private final Optional<TokenVerifier> tokens;
+  private final Optional<Supplier<AdminTokens>> admin;
   private final boolean areAdminPathsClosed;
 
   NodeSecurity(NodeOptions node, NodeInfo self, MeterRegistry meters) {
@@ -52,7 +53,7 @@ final class NodeSecurity {
             .map(folder -> watch(NodeCredentials.in(folder, self)));
     Optional<Supplier<ServerCertificate>> https =
         Optional.ofNullable(options.httpsFolder).map(folder -> watch(ServerCertificate.in(folder)));
-    Optional<Supplier<AdminTokens>> admin =
+    admin =
         Optional.ofNullable(options.adminTokenFile)
             .map(
                 file ->
@@ -68,7 +69,11 @@ final class NodeSecurity {
   }
 
   void protect(Transport transport) {
-    links.ifPresent(transport::requireTls);
+    if (links.isPresent()) {
+      transport.requireTls(links.get());
+      transport.warrants.enforceWith(admin.orElse(() -> AdminTokens.NONE));
+      http.access().limitOperatorsTo(transport.warrants::ownAccess);
+    }
   }
 
   /**

@@ -93,13 +93,22 @@ final class SecurityOptions {
       description = "Edge: only these claims of a JWT say which objects it may reach.")
   List<String> jwtScopeClaims = List.of();
 
-  // Lets a node start without some of the options above. Off so that no port is exposed by mistake.
-  // Set it on a network that you trust, or behind a load balancer that ends TLS. Going without all
+  // Lets a node start without --https-dir, and waives no other check. Off because calls and tokens
+  // are then plain text on the way from the balancer. Set it if a load balancer ends TLS. It saves
+  // what --https-dir costs. See journal/bugs/insecure-waives-every-check.md.
+  @Option(
+      names = "--https-at-balancer",
+      description = "A load balancer ends TLS, so --http may be exposed without --https-dir.")
+  boolean isHttpsAtBalancer;
+
+  // Lets a node start without any of the options above. Off so that no port is exposed by mistake.
+  // Set it only on a network that you trust. Going without all
   // security saved about a tenth of the servers' CPU (journal/cpu-per-request.md). No journal entry
   // treats the flag itself.
   @Option(
       names = "--insecure",
-      description = "Start even if a port that other machines can reach is unprotected.")
+      description =
+          "Start even if a port that other machines can reach is unprotected, or --jwt-keys is an http:// URL.")
   boolean isInsecureAllowed;
 
   boolean hasRemoteKeys() {
@@ -134,8 +143,8 @@ final class SecurityOptions {
       missing.add("--tls-dir");
     }
     if (!isLoopback(Sockets.parse(node.http).getHostString())) {
-      if (httpsFolder == null) {
-        missing.add("--https-dir");
+      if (httpsFolder == null && !isHttpsAtBalancer) {
+        missing.add("--https-dir or --https-at-balancer");
       }
       if (adminTokenFile == null) {
         missing.add("--admin-token-file");

@@ -47,6 +47,7 @@ final class Wiring {
   }
 
   void publish(Layout newest) {
+    transport.warrants.follow(newest.map());
     layout = newest;
     servedLayout = Formats.isServed(newest.map()) ? newest : Layout.NONE;
   }

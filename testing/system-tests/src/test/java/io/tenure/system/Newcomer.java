@@ -36,6 +36,11 @@ public final class Newcomer implements AutoCloseable {
     return this;
   }
 
+  public Newcomer withSwitch(String flag) {
+    command.add(flag);
+    return this;
+  }
+
   public Newcomer without(String flag) {
     int at = command.indexOf(flag);
     command.subList(at, at + 2).clear();

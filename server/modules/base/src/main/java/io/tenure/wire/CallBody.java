@@ -99,6 +99,11 @@ public final class CallBody {
     return hasMethod() && text[keyAt - 1] == ')';
   }
 
+  /** Whether only an operator may have an edge ask this: no client can name it. */
+  public boolean isForOperators() {
+    return (methodAt > 0 && text[0] == '.') || (isBuiltIn() && Methods.isOperators(method()));
+  }
+
   public boolean hasKey() {
     return text.length > keyAt;
   }

@@ -45,4 +45,9 @@ public final class Generations {
   public static boolean isAnotherHistory(ClusterMap map, OptionalLong named) {
     return named.orElse(0) != map.getGeneration();
   }
+
+  /** Whether the cluster stems from a restore that did not note which cluster it came from. */
+  public static boolean lacksAncestors(ClusterMapOrBuilder map) {
+    return map.getGeneration() > 0 && map.getRestore().getAncestorsCount() == 0;
+  }
 }

@@ -82,6 +82,8 @@ public final class CodeFollower implements CodeSource, Receiver {
 
   private volatile Optional<String> trouble = Optional.empty();
 
+  private volatile Optional<String> signedFor = Optional.empty();
+
   /** The router must belong to the context's loop. */
   public CodeFollower(Context context, CallRouter router, DeployTrust trust, CodeLoader loader) {
     this.context = context;
@@ -100,6 +102,11 @@ public final class CodeFollower implements CodeSource, Receiver {
   /** Why the host cannot run the cluster's deployment, if it cannot. Any thread may ask. */
   public Optional<String> trouble() {
     return trouble;
+  }
+
+  /** The cluster that this host's code is meant for, once it is loaded. Any thread may ask. */
+  public Optional<String> signedFor() {
+    return signedFor;
   }
 
   @Override
@@ -157,7 +164,14 @@ public final class CodeFollower implements CodeSource, Receiver {
       if (!current.isEmpty() && !mayBeOurs(deployment.getCluster(), context.layout().map())) {
         throw new CodeRefused("it was made for another cluster");
       }
-      whenDone(loader.install(deployment, this::fetch), _ -> caughtUp(), this::failed);
+      whenDone(
+          loader.install(deployment, this::fetch),
+          _ -> {
+            String own = context.layout().map().getCluster();
+            signedFor = Optional.of(current.isEmpty() ? own : deployment.getCluster());
+            caughtUp();
+          },
+          this::failed);
     } catch (CodeRefused e) {
       failed(e.getMessage());
     }
@@ -165,9 +179,9 @@ public final class CodeFollower implements CodeSource, Receiver {
 
   /** A restored cluster has a new id, and the deployment of a cluster from which it stems. */
   private static boolean mayBeOurs(String cluster, ClusterMap map) {
-    List<String> ancestors = map.getRestore().getAncestorsList();
-    boolean areUnknown = map.getGeneration() > 0 && ancestors.isEmpty();
-    return cluster.equals(map.getCluster()) || ancestors.contains(cluster) || areUnknown;
+    return cluster.equals(map.getCluster())
+        || map.getRestore().getAncestorsList().contains(cluster)
+        || Generations.lacksAncestors(map);
   }
 
   private void caughtUp() {

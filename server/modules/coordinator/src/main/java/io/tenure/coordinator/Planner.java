@@ -2,11 +2,13 @@ package io.tenure.coordinator;
 
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.ReplicaNumbers;
+import io.tenure.coordinator.membership.Ancestry;
 import io.tenure.coordinator.membership.Arrivals;
 import io.tenure.coordinator.membership.Census;
 import io.tenure.coordinator.membership.DisplacedCallers;
 import io.tenure.coordinator.membership.Distances;
 import io.tenure.coordinator.membership.FormatUpgrade;
+import io.tenure.coordinator.membership.OperatorKeys;
 import io.tenure.coordinator.membership.ShrunkGroups;
 import io.tenure.coordinator.membership.Sites;
 import io.tenure.coordinator.membership.StuckReplicas;
@@ -87,6 +89,8 @@ public final class Planner {
       // No other group runs yet, and the earlier release may still have to go on from this map.
       return map.build();
     }
+    OperatorKeys.note(map, census);
+    Ancestry.note(map, census);
     map.setFailureTimeoutMillis((int) policy.failureTimeout().toMillis());
     map.getGroupsBuilderList().forEach(ReplicaNumbers::update);
     distances.note(map, census);

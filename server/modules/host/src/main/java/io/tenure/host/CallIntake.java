@@ -91,7 +91,7 @@ final class CallIntake {
     for (int i = 0; i < calls.length; i++) {
       Address edge = edges[i];
       Call call = calls[i];
-      Reply.Builder refusal = CallCheck.refusalOf(call, context.layout());
+      Reply.Builder refusal = CallCheck.refusalOf(edge, call, context.layout());
       if (refusal != null) {
         admission.send(edge, call, refusal);
       } else if (!Deadline.fitsWallClock(call, wallMillis)) {

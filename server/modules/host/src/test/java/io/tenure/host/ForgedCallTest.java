@@ -8,6 +8,7 @@ import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.object.CallCheck;
 import io.tenure.host.reply.Replies;
 import io.tenure.loop.ManualLoop;
+import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.Order;
 import io.tenure.wire.Rejection;
@@ -28,7 +29,8 @@ class ForgedCallTest {
   void aSocketsCallNamesNoShard_itIsTurnedAway() {
     Call call = Call.newBuilder().setObject("a/b").setOrder(Order.getDefaultInstance()).build();
 
-    assertThat(CallCheck.refusalOf(call, Layout.NONE).getStatus()).isEqualTo(Status.NOT_HERE);
+    assertThat(CallCheck.refusalOf(Address.edgeLane("edge", 0), call, Layout.NONE).getStatus())
+        .isEqualTo(Status.NOT_HERE);
   }
 
   @Test

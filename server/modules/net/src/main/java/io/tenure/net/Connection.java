@@ -10,6 +10,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.tenure.loop.Fatal;
 import io.tenure.net.detour.PacketCounts;
+import io.tenure.security.tokens.TokenKey;
 import io.tenure.wire.Address;
 import io.tenure.wire.Dismissal;
 import io.tenure.wire.Farewell;
@@ -62,6 +63,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   private int peerNewestFormat;
   private int peerRequiredFormat;
   private int namedFormat;
+  private Optional<TokenKey> namedKey = Optional.empty();
   private boolean hasNamedCluster;
   private boolean isConfirmed;
   private long roundTripNanos;
@@ -192,9 +194,14 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     }
     // A peer that let us in as a node without a cluster must judge us again. And it must know of a
     // higher format before it gets anything in that format.
+    Optional<TokenKey> key = transport.warrants.ownKey();
     if ((!hasNamedCluster && !transport.isJoining())
-        || namedFormat < transport.requiredFormat.get()) {
-      sendHello(transport.hello());
+        || namedFormat < transport.requiredFormat.get()
+        || !key.equals(namedKey)) {
+      namedKey = key;
+      Hello.Builder again = transport.hello().toBuilder();
+      key.ifPresent(it -> again.setWarrant(it.warrant(transport.self.getId(), peer)));
+      sendHello(again.build());
     }
     silence.sent();
     channel.writeAndFlush(frames, channel.voidPromise());

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
+import io.tenure.security.peers.Warrants;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,12 +22,14 @@ final class Handshakes {
   private final Set<PeerAuthorizer> open = new HashSet<>();
   private final PendingHandshakes pending = new PendingHandshakes(PendingHandshakes.MOST);
   private final RequiredFormat requiredFormat;
+  private final Warrants warrants;
   private volatile Preface preface;
 
   /** Null without TLS. */
   private volatile Supplier<NodeCredentials> credentials;
 
-  Handshakes(String node, Tally tally, RequiredFormat requiredFormat) {
+  Handshakes(String node, Tally tally, RequiredFormat requiredFormat, Warrants warrants) {
+    this.warrants = warrants;
     this.requiredFormat = requiredFormat;
     this.refusals = new RefusalLog(tally);
     this.preface = Preface.ofThisBuild(node, /* usesTls= */ false);
@@ -51,7 +54,8 @@ final class Handshakes {
       pipeline.addLast(new FrameDecoder());
     } else {
       NodeCredentials current = credentials.get();
-      var authorizer = new PeerAuthorizer(current, refusals, () -> pending.remove(channel));
+      var authorizer =
+          new PeerAuthorizer(current, warrants, refusals, () -> pending.remove(channel));
       if (dialling == null) {
         pending.add(channel);
       }

@@ -30,8 +30,8 @@ public final class NodeCredentials {
 
   final X509Certificate certificate;
   final TrustedAuthorities authorities;
+  final NodeIdentity identity;
 
-  private final NodeIdentity identity;
   private final Instant expiry;
   private final SslContext accepting;
   private final SslContext dialling;

@@ -1,13 +1,19 @@
 package io.tenure.net;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
 import io.tenure.security.certificates.CertifiedKey;
 import io.tenure.security.certificates.NodeIdentity;
+import io.tenure.security.peers.AdminRules;
 import io.tenure.security.peers.MessageRules;
+import io.tenure.security.peers.Warrants;
+import io.tenure.security.tokens.Scopes.Access;
+import io.tenure.security.tokens.TokenKey;
 import io.tenure.wire.Hello;
+import io.tenure.wire.Warrant;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -18,12 +24,13 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 /**
  * Holds the peer on one connection to its certificate. Its hello must describe the node that the
  * certificate names, so every receiver can trust a sender's id. After that each message must pass
- * the {@link MessageRules}, or it is dropped.
+ * the {@link MessageRules} and the {@link AdminRules}, or it is dropped.
  *
  * <p>TLS checks a certificate only as a connection opens, and links stay open for months. So {@link
  * #review} checks it again when it expires, and whenever this node's own credentials change.
  */
 final class PeerAuthorizer extends ChannelInboundHandlerAdapter {
+  private final Warrants warrants;
   private final RefusalLog refusals;
   private final Runnable onAuthenticated;
   private final X509Certificate ownCertificate;
@@ -33,7 +40,17 @@ final class PeerAuthorizer extends ChannelInboundHandlerAdapter {
   private Instant expiry;
   private NodeIdentity peer;
 
-  PeerAuthorizer(NodeCredentials credentials, RefusalLog refusals, Runnable onAuthenticated) {
+  /** The peer's latest warrant, or null once that has been checked. Few links ever need it. */
+  private Warrant unchecked;
+
+  private ByteString provedKey = ByteString.EMPTY;
+
+  PeerAuthorizer(
+      NodeCredentials credentials,
+      Warrants warrants,
+      RefusalLog refusals,
+      Runnable onAuthenticated) {
+    this.warrants = warrants;
     this.onAuthenticated = onAuthenticated;
     this.ownCertificate = credentials.certificate;
     this.checkedAgainst = credentials;
@@ -57,10 +74,13 @@ final class PeerAuthorizer extends ChannelInboundHandlerAdapter {
       onAuthenticated.run();
       context.fireChannelRead(frame);
     } else if (permitsAll(frame.messages())) {
+      if (frame.message() instanceof Hello again) {
+        unchecked = again.getWarrant();
+      }
       context.fireChannelRead(frame);
     } else {
       for (Message each : frame.messages()) {
-        if (MessageRules.permits(peer, each)) {
+        if (permits(each)) {
           context.fireChannelRead(new Frame(frame.to(), frame.from(), each));
         } else {
           refusals.messageRefused(peer, each);
@@ -71,11 +91,28 @@ final class PeerAuthorizer extends ChannelInboundHandlerAdapter {
 
   private boolean permitsAll(List<Message> messages) {
     for (int i = 0; i < messages.size(); i++) {
-      if (!MessageRules.permits(peer, messages.get(i))) {
+      if (!permits(messages.get(i))) {
         return false;
       }
     }
     return true;
+  }
+
+  private boolean permits(Message message) {
+    if (!MessageRules.permits(peer, message)) {
+      return false;
+    }
+    Access needed = AdminRules.neededFor(message);
+    return needed == Access.NONE || warrants.accessOf(peer, provedKey()).includes(needed);
+  }
+
+  private ByteString provedKey() {
+    if (unchecked != null) {
+      boolean isGenuine = TokenKey.isGenuine(unchecked, peer.id(), checkedAgainst.identity.id());
+      provedKey = isGenuine ? unchecked.getPublicKey() : ByteString.EMPTY;
+      unchecked = null;
+    }
+    return provedKey;
   }
 
   private NodeIdentity authenticate(Frame first) throws SSLPeerUnverifiedException {

@@ -36,7 +36,7 @@ final class RefusalLog {
   void messageRefused(NodeIdentity sender, Message message) {
     tally.refusedMessages.incrementAndGet();
     warn(
-        "Dropping a %s from %s, whose certificate does not allow it"
+        "Dropping a %s from %s, whose certificate and admin token do not allow it"
             .formatted(message.getClass().getSimpleName(), sender));
   }
 

@@ -13,6 +13,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.util.AttributeKey;
 import io.tenure.flow.Limiter;
 import io.tenure.loop.Loop;
+import io.tenure.security.peers.Warrants;
 import io.tenure.wire.Address;
 import io.tenure.wire.Dismissal;
 import io.tenure.wire.Hello;
@@ -80,6 +81,8 @@ public final class Transport {
 
   final int ticksWhenUnused;
 
+  public final Warrants warrants;
+
   final NodeInfo self;
   final Detours detours;
   final LossyRoutes lossyRoutes;
@@ -114,7 +117,8 @@ public final class Transport {
     this.ticksWhenUnused = ticksWhenUnused;
     this.self = self;
     this.loop = loop;
-    this.handshakes = new Handshakes(self.getId(), tally, requiredFormat);
+    this.warrants = new Warrants(self);
+    this.handshakes = new Handshakes(self.getId(), tally, requiredFormat, warrants);
     this.delayNanosByRegion = delayNanosByRegion;
     this.detours = new Detours(this, loop);
     this.lossyRoutes = new LossyRoutes(this, loop);

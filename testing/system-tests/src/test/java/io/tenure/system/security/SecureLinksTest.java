@@ -66,6 +66,17 @@ class SecureLinksTest extends OnSecureCluster {
   }
 
   @Test
+  void aBalancerEndsTls_onlyHttpsIsWaived() {
+    for (String flag : List.of("--admin-token-file", "--jwt-secret-file")) {
+      try (Newcomer exposed = newEdge("balanced").without(flag).without("--https-dir")) {
+        exposed.with("--http", "0.0.0.0:1").withSwitch("--https-at-balancer");
+
+        assertThat(refusal(exposed)).contains("unprotected", flag).doesNotContain("--https-");
+      }
+    }
+  }
+
+  @Test
   void theAuthorityIsReplacedUnderLoad_noNodeRestartsAndNothingIsLost() throws IOException {
     Path old = authority;
     Path next = CREDENTIALS.resolve("next-ca");

@@ -448,4 +448,9 @@ public final class Hosts {
   Peer peerOf(String host) {
     return peers.of(host);
   }
+
+  /** A host takes an operator's call only on a link with the edge that makes it. */
+  Peer directPeerOf(String host) {
+    return peers.on(peers.ways.direct, host);
+  }
 }

@@ -234,12 +234,14 @@ public abstract class RoutedCall extends PendingCall {
             .setIsNewName(isNewName)
             .setContests(contests)
             .setGuessed(isGuess(chosen));
-    if (prepare(attempt)) {
+    if (!prepare(attempt)) {
+      timeOut();
+    } else if (!to.way.isDirect() && attempt.body().isForOperators()) {
+      router.hosts.send(router.hosts.directPeerOf(to.host), chosen, attempt, this);
+    } else {
       Subscription companion = companion();
       boolean goesAlong = companion != null && companion.peer.host.equals(to.host);
       router.hosts.send(goesAlong ? companion.peer : to, chosen, attempt, this);
-    } else {
-      timeOut();
     }
   }
 

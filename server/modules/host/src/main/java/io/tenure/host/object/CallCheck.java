@@ -8,9 +8,11 @@ import io.tenure.payload.WebCalls;
 import io.tenure.payload.YjsCalls;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.ParameterForm;
+import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallBody;
 import io.tenure.wire.ClaimAhead;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Lengths;
 import io.tenure.wire.Methods;
@@ -27,8 +29,12 @@ public final class CallCheck {
   private CallCheck() {}
 
   /** The answer to a call that cannot be taken, or null. */
-  public static Reply.Builder refusalOf(Call call, Layout layout) {
+  public static Reply.Builder refusalOf(Address sender, Call call, Layout layout) {
     CallBody body = call.body();
+    if (!sender.isDirect() && body.isForOperators() && layout.map().getFormat() >= Formats.SIXTH) {
+      // Only a link shows whether its sender has an admin token, and this one is the gateway's.
+      return Replies.error(Status.FORBIDDEN, "an operator's call cannot pass through a gateway");
+    }
     if (!Lengths.fits(body.text(), 0, body.methodAt())
         || !Lengths.fits(body.text(), body.keyAt(), body.text().length)
         || (call.hasOrigin() && !fits(call.getOrigin()))) {

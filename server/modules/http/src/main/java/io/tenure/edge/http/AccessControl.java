@@ -52,6 +52,9 @@ public final class AccessControl {
 
   private volatile Optional<AdminTokens> initToken = Optional.empty();
 
+  /** What the other nodes let this one do for an operator. */
+  private volatile Supplier<Access> warranted = () -> Access.WRITE;
+
   public AccessControl(
       Optional<TokenVerifier> tokens,
       Optional<Supplier<AdminTokens>> adminTokens,
@@ -69,6 +72,11 @@ public final class AccessControl {
   /** On a node whose admin paths are closed to everybody, lets this token found a cluster. */
   public void allowFoundingWith(AdminTokens token) {
     initToken = Optional.of(token);
+  }
+
+  /** The other nodes would drop what goes beyond this, so the operator is told why at once. */
+  public void limitOperatorsTo(Supplier<Access> access) {
+    warranted = access;
   }
 
   boolean asksForTokens() {
@@ -184,9 +192,21 @@ public final class AccessControl {
 
   /** For every path that is not an object's. */
   void admitOther(HttpRequest request, String path) throws Refusal {
-    if (adminTokens == null || PUBLIC_PATHS.contains(path) || ConsoleFiles.has(path)) {
+    if (PUBLIC_PATHS.contains(path) || ConsoleFiles.has(path)) {
       return;
     }
+    boolean onlyReads =
+        request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
+    Access needed = onlyReads ? Access.READ : Access.WRITE;
+    if (adminTokens != null) {
+      requireAdminToken(request, path, needed);
+    }
+    if (path.startsWith("/v1/") && !FoundingRoutes.has(path)) {
+      requireWarrant(needed);
+    }
+  }
+
+  private void requireAdminToken(HttpRequest request, String path, Access needed) throws Refusal {
     String presented = bearerIn(request);
     if (initToken.isPresent() && FoundingRoutes.has(path)) {
       if (presented == null || initToken.get().accessOf(presented) != Access.WRITE) {
@@ -202,10 +222,17 @@ public final class AccessControl {
       throw new Refusal(
           Code.UNAUTHENTICATED, "this path needs a token from the node's --admin-token-file");
     }
-    boolean onlyReads =
-        request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
-    if (access == Access.READ && !onlyReads) {
+    if (!access.includes(needed)) {
       throw new Refusal(Code.FORBIDDEN, "this admin token is read-only");
+    }
+  }
+
+  private void requireWarrant(Access needed) throws Refusal {
+    if (!warranted.get().includes(needed)) {
+      throw new Refusal(
+          Code.FORBIDDEN,
+          "an edge or a host acts for an operator only with %s token that is in the coordinators' --admin-token-file too, and this node has none; give it one, or ask another node"
+              .formatted(needed == Access.WRITE ? "a full admin" : "an admin"));
     }
   }
 
@@ -217,6 +244,7 @@ public final class AccessControl {
     if (adminTokens != null && adminTokens.get().accessOf(bearerIn(request)) != Access.WRITE) {
       throw new Refusal(Code.FORBIDDEN, "a read-only admin token may not see objects' data");
     }
+    requireWarrant(Access.WRITE);
   }
 
   /** It errs toward yes, since it does not know which of a request's tokens its path will take. */

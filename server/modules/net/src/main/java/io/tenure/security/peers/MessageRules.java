@@ -58,7 +58,8 @@ import java.util.function.Predicate;
  * <p>The rules limit what a stolen key, or a compromised machine, can do. Edges face the public and
  * hosts run application code, so they may send only what their own work needs. Stores and
  * coordinators hold the data and the cluster map, and Raft does not tolerate a replica that lies,
- * so those two roles are trusted alike.
+ * so those two roles are trusted alike. What a node sends for an operator must also pass the {@link
+ * AdminRules}.
  */
 public final class MessageRules {
   private static final Predicate<NodeIdentity> EDGE = having(Role.EDGE);

@@ -8,7 +8,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -24,6 +27,9 @@ public final class AdminTokens {
   private record Entry(String token, Access access) {}
 
   private final List<Entry> entries;
+
+  /** Made when first needed, since only a node with a certificate needs them. */
+  private volatile Map<TokenKey, Access> keys;
 
   private AdminTokens(List<Entry> entries) {
     this.entries = entries;
@@ -55,6 +61,16 @@ public final class AdminTokens {
         .filter(Matcher::matches)
         .map(it -> new Entry(it.group(1), it.group(2) == null ? Access.WRITE : Access.READ))
         .toList();
+  }
+
+  /** The key of each token, in the order of the file. */
+  public Map<TokenKey, Access> keys() {
+    if (keys == null) {
+      Map<TokenKey, Access> made = new LinkedHashMap<>();
+      entries.forEach(entry -> made.put(new TokenKey(entry.token()), entry.access()));
+      keys = Collections.unmodifiableMap(made);
+    }
+    return keys;
   }
 
   /** How long this takes does not depend on how much of a token was guessed right. */

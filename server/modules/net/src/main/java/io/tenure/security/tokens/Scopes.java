@@ -22,7 +22,11 @@ public final class Scopes {
   public enum Access {
     NONE,
     READ,
-    WRITE
+    WRITE;
+
+    public boolean includes(Access other) {
+      return compareTo(other) >= 0;
+    }
   }
 
   private record Grant(Access access, String type, String name, boolean isPrefix) {
