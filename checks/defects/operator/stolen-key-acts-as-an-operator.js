@@ -26,4 +26,5 @@ check(async () => {
   const left = (await call(cluster.nodes[0], 'counter/victim/get')).text;
   if (control && !(erased && declared && left === '0')) defect(`with the cluster's token: erased ${erased}, declared ${declared}, and the counter is ${left}`);
   if (!control && (erased || declared || left !== '5')) defect(`with a key alone: erased ${erased}, declared ${declared}, and the counter is ${left}`);
+  return control ? 'both commands worked' : 'both commands were refused';
 });

@@ -19,9 +19,8 @@ import java.util.regex.Pattern;
  * <p>Linux lets a running thread finish its slice of some milliseconds, and a write meets that wait
  * at each of its dozen changes of thread. A thread in the batch class never interrupts another, and
  * since Linux 6.12 one that asks for a long slice is interrupted by any with a shorter one. Their
- * share of the CPU stays as it is, so an overloaded node still collects and flushes in time.
- *
- * <p>The merges of tables get only what others leave, since they may be minutes late.
+ * share of the CPU stays as it is, so an overloaded node still collects, flushes and merges in
+ * time.
  *
  * <p>On a large node the compilers must keep their share. Code that they have thrown away is slow
  * until they are done, and the loops wait for locks that they hold. But the optimising compiler has
@@ -35,7 +34,6 @@ final class BackgroundThreads {
   private static final Pattern NAMES =
       Pattern.compile(
           "\\d+ \\((ZWorker|C[12] Compiler|table-(writer|merger|reclaimer)|rocksdb:high|heap-pages|archive-)");
-  private static final String MERGER = "(table-merger";
   private static final String OPTIMISER = "(C2 Compiler";
   private static final int MOST_NICENESS = 19;
   private static final int OPTIMISER_NICENESS = 10;
@@ -89,9 +87,6 @@ final class BackgroundThreads {
   }
 
   private int addedNiceness(String stat) {
-    if (stat.contains(MERGER)) {
-      return MOST_NICENESS;
-    }
     return stat.contains(OPTIMISER) && cores <= MOST_CORES_OF_SMALL_NODE ? OPTIMISER_NICENESS : 0;
   }
 

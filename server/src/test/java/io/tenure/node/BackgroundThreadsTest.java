@@ -35,6 +35,19 @@ class BackgroundThreadsTest {
     }
   }
 
+  /** Writes wait for it once a table has too many runs. */
+  @Test
+  void aTablesMerger_givesWay_andKeepsItsShare() throws Exception {
+    try (ExecutorService merger = threadNamed("table-merger-7")) {
+      int usual = fieldOf(merger, BackgroundThreads.NICENESS_FIELD);
+
+      new BackgroundThreads(SMALL).classify(idOf(merger));
+
+      assertThat(policyOf(merger)).isEqualTo(TimeSlice.SCHED_BATCH);
+      assertThat(fieldOf(merger, BackgroundThreads.NICENESS_FIELD)).isEqualTo(usual);
+    }
+  }
+
   @Test
   void aLargeNodesCompilers_keepTheirShare() throws Exception {
     try (ExecutorService optimiser = threadNamed("C2 CompilerThread9");

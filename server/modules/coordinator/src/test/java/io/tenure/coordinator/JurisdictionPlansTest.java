@@ -128,6 +128,20 @@ class JurisdictionPlansTest {
     assertThat(objectionToDrainOf("a-host-1").orElseThrow()).contains("no host");
   }
 
+  @Test
+  void itsLastServingHostDies_aDrainedOneInsideServes_althoughOthersRunOutside() {
+    fleet.declare(EU);
+    fleet.settle();
+    List.of("c-host-1", "d-host-1").forEach(it -> fleet.mark(it, NodeInfo.State.DRAINING));
+    fleet.run(5);
+    assertThat(shardsOfEu()).allMatch(it -> it.getHostsList().equals(List.of("a-host-1")));
+
+    fleet.running.remove("a-host-1");
+    fleet.run(6);
+
+    assertThat(shardsOfEu()).allMatch(it -> it.getHostsList().contains("c-host-1"));
+  }
+
   private Optional<String> objectionToDrainOf(String node) {
     return new JurisdictionRules(fleet.layout())
         .objectionToDrainOf(fleet.layout().node(node).orElseThrow());

@@ -431,6 +431,19 @@ public final class Host implements Receiver {
               .findFirst();
       isStarting &= lack.isPresent();
       obstacle = lack.or(shared.fence()::obstacle);
+    } else if (isInReserve(context.layout())) {
+      isStarting = false;
+      obstacle = Optional.empty();
     }
+  }
+
+  /** Its region has no shard, and every shard has hosts nearer to its replicas. */
+  private boolean isInReserve(Layout layout) {
+    List<Group> shards = layout.groups(Group.Kind.SHARD);
+    return layout.node(context.self().getId()).isPresent()
+        && !shards.isEmpty()
+        && shards.stream()
+            .allMatch(
+                it -> it.getHostsCount() > 0 && !it.getHome().equals(context.self().getRegion()));
   }
 }

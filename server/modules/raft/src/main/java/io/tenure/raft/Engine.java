@@ -41,6 +41,7 @@ public final class Engine implements AutoCloseable {
   private final Pump pump;
   private final SpareSpace spareSpace;
   private Map<ReplicaId, Long> savedByPeers = Map.of();
+  private long leastSavedByHearsay = Long.MAX_VALUE;
 
   // These are null until it has started.
   Raft raft;
@@ -129,10 +130,21 @@ public final class Engine implements AutoCloseable {
     context.shared().writeCheck().tick(nowNanos, context.shared().background());
     context.shared().rocks().noteProgressOfReads();
     checkpointer.retention.observe(newlySaved(), lastApplied(), nowNanos);
-    checkpointer.retention.notePeers(savedByPeers.values());
+    checkpointer.retention.notePeers(
+        raft.leads() ? savedByPeers.values() : List.of(leastSavedByHearsay));
     spareSpace.tick(applier.table());
     checkpointer.beginIfDue();
     context.shared().probation().tick(errands::worstNanos, nowNanos);
+  }
+
+  /** Only a leader knows it. */
+  long leastSavedByPeers() {
+    return savedByPeers.values().stream().reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  /** A follower keeps log for a silent peer too, since it may lead when that one returns. */
+  void heardOfLeastSaved(long index) {
+    leastSavedByHearsay = index;
   }
 
   /** The last entry that each peer has saved, for those that saved any since the last call. */

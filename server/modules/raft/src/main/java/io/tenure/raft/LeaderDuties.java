@@ -14,6 +14,7 @@ import io.tenure.wire.RaftMessage.Probe;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -74,7 +75,7 @@ final class LeaderDuties {
   /** A leader with an old map could undo a move, or add a newcomer that has been retired. */
   private boolean isMapOutdated;
 
-  LeaderDuties(Engine engine, OrderlyStop orderlyStop, long nowNanos) {
+  LeaderDuties(Engine engine, OrderlyStop orderlyStop, SilentVoters silence, long nowNanos) {
     this.engine = engine;
     this.self = engine.context.self();
     this.term = engine.term();
@@ -84,7 +85,7 @@ final class LeaderDuties {
     this.lag = new LeadersLag(electedAtIndex, nowNanos);
     this.slowSpell = new SlowSpell(nowNanos);
     this.checkQuorum = new CheckQuorum(self.node(), engine.electionNanos, nowNanos);
-    this.silence = new SilentVoters(nowNanos);
+    this.silence = silence;
     this.shrinkAfterNanos = engine.context.shared().settings().shrinkAfter().toNanos();
     this.orderlyStop = orderlyStop;
     this.learners = new LearnerReplication(engine);
@@ -184,13 +185,11 @@ final class LeaderDuties {
     makeWayIfSlow(nowNanos);
 
     Set<String> toProbe = new LinkedHashSet<>(nodesOf(betters(placement)));
-    boolean missesAVoter =
-        !silence.silentFor(Math.min(shrinkAfterNanos / 2, MISSED_AFTER_NANOS)).isEmpty();
     if (stuck
         || isReplaying
         || lag.callsForErrands()
         || !asMapped
-        || missesAVoter
+        || !missingVoters().isEmpty()
         || engine.context.cannotSave()
         || confirmedRevision < placement.revision()
         || isStopping()) {
@@ -199,6 +198,11 @@ final class LeaderDuties {
     }
     toProbe.remove(self.node());
     return toProbe;
+  }
+
+  /** For how long each of them has been silent. */
+  Map<ReplicaId, Long> missingVoters() {
+    return silence.missingFor(Math.min(shrinkAfterNanos / 2, MISSED_AFTER_NANOS));
   }
 
   /** Followers that still hear it would otherwise begin to count its silence only now. */

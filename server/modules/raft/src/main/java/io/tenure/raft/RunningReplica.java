@@ -10,12 +10,14 @@ import io.tenure.raft.election.LoneSurvivor;
 import io.tenure.raft.election.OrderlyStop;
 import io.tenure.raft.election.RestartGate;
 import io.tenure.raft.election.RestartGate.Standing;
+import io.tenure.raft.election.SilentVoters;
 import io.tenure.raft.election.Testimony;
 import io.tenure.raft.election.Testimony.Memory;
 import io.tenure.raft.election.TwoVoters;
 import io.tenure.raft.election.TwoVoters.Survivor;
 import io.tenure.raft.snapshot.CommitPoint;
 import io.tenure.wire.RaftMessage;
+import io.tenure.wire.RaftMessage.Absences;
 import io.tenure.wire.RaftMessage.Answer;
 import io.tenure.wire.RaftMessage.ContentCase;
 import io.tenure.wire.RaftMessage.Probe;
@@ -24,7 +26,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
@@ -54,6 +58,7 @@ final class RunningReplica {
   private final LoneSurvivor loneSurvivor;
   private final ForgetfulPair forgetfulPair;
   private final OrderlyStop orderlyStop;
+  private final SilentVoters silence;
   private final Replay replay = new Replay();
   private Voter voter;
   private LeaderDuties leadership;
@@ -93,6 +98,7 @@ final class RunningReplica {
     this.loneSurvivor = new LoneSurvivor(context.self());
     this.forgetfulPair = new ForgetfulPair(context.self());
     this.orderlyStop = new OrderlyStop(context.self());
+    this.silence = new SilentVoters(context.loop().nanoTime());
     this.probedNanos = context.loop().nanoTime() - PROBE_EVERY_NANOS;
   }
 
@@ -300,11 +306,16 @@ final class RunningReplica {
   private void lead(long now) {
     if (engine.raft.leads()) {
       if (leadership == null || leadership.term() != engine.term()) {
-        leadership = new LeaderDuties(engine, orderlyStop, now);
+        leadership = new LeaderDuties(engine, orderlyStop, silence, now);
         LOG.info(
             "Group {}: {} leads term {}", context.group(), context.shared().node(), engine.term());
       }
       probe(leadership.tick(placement.get(), heardRevision, now));
+    } else {
+      silence.tickAsFollower(voter == null ? 0 : voter.quietNanos(), now);
+      if (silence.silentFor(0).isEmpty()) {
+        engine.heardOfLeastSaved(Long.MAX_VALUE);
+      }
     }
   }
 
@@ -320,9 +331,29 @@ final class RunningReplica {
       }
       if (!engine.raft.knowsLeader()) {
         addGivenUp(probe);
+      } else if (engine.raft.leads() && leadership != null) {
+        addAbsences(probe);
       }
       context.send(peer, RaftMessage.newBuilder().setProbe(probe));
     }
+  }
+
+  private void addAbsences(Probe.Builder probe) {
+    leadership
+        .missingVoters()
+        .forEach(
+            (missing, nanos) ->
+                probe
+                    .getAbsencesBuilder()
+                    .putSilentNanos(missing.toString(), nanos)
+                    .setLeastSavedIndex(engine.leastSavedByPeers()));
+  }
+
+  private void noteAbsences(Absences absences) {
+    Map<ReplicaId, Long> missing = new HashMap<>();
+    absences.getSilentNanosMap().forEach((id, nanos) -> missing.put(ReplicaId.parse(id), nanos));
+    silence.told(missing, context.loop().nanoTime());
+    engine.heardOfLeastSaved(absences.getLeastSavedIndex());
   }
 
   private void addGivenUp(Probe.Builder probe) {
@@ -343,6 +374,9 @@ final class RunningReplica {
     if (probe.getGivenUpCount() > 0 && gate.mayStand()) {
       List<ReplicaId> givenUp = probe.getGivenUpList().stream().map(ReplicaId::parse).toList();
       standBeside(new Survivor(peer, Position.of(probe.getLogEnd()), givenUp));
+    }
+    if (probe.hasAbsences() && !engine.raft.leads()) {
+      noteAbsences(probe.getAbsences());
     }
     twoVotersAtIndex = Math.max(twoVotersAtIndex, probe.getTwoVotersAtIndex());
     Standing own = standing();

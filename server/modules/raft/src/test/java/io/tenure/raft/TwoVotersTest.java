@@ -54,6 +54,29 @@ class TwoVotersTest {
     }
   }
 
+  /** The leads are shorter than the wait, so no leader could count all of it by itself. */
+  @Test
+  void theLeadKeepsMovingWhileTheThirdIsSilent_theGroupStillGoesOnWithTwo(@TempDir Path root) {
+    group.close();
+    group = new Group(root);
+    group.shrinkAfter = Duration.ofSeconds(12);
+    group.found();
+    awaitLetIn("a", "b", "c");
+    group.stop("c");
+
+    String leader = "a";
+    for (int moves = 0; group.status(leader).voters().size() != 2; moves++) {
+      assertThat(moves).as("moves of the lead").isLessThan(15);
+      String next = leader.equals("a") ? "b" : "a";
+      group.remap(next, leader, "c");
+      group.tell("a", "b");
+      leader = group.awaitLeader(next);
+      await().pollDelay(Duration.ofSeconds(4)).until(() -> true);
+    }
+
+    assertThat(group.status(leader).voters()).containsExactlyInAnyOrder("a", "b");
+  }
+
   @Test
   void bothSurvivorsRestart_theyWaitForTheThird_andThenNeedNoOperator() {
     loseC();

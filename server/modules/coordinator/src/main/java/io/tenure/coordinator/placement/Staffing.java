@@ -51,7 +51,10 @@ public final class Staffing {
   private final Workforce workforce;
   private final Relief relief;
   private final Layout layout;
-  private final boolean needsDrainedHosts;
+
+  /** By jurisdiction, whether all the hosts that it allows are silent or draining. */
+  private final Map<String, Boolean> needsDrainedHosts = new HashMap<>();
+
   private final Map<Integer, NavigableMap<String, Integer>> weights = new HashMap<>();
   private final Map<String, Integer> spareCounts = new HashMap<>();
 
@@ -59,10 +62,6 @@ public final class Staffing {
     this.relief = relief;
     this.workforce = workforce;
     this.layout = workforce.layout;
-    this.needsDrainedHosts =
-        workforce.count(Role.HOST) == 0
-            && layout.regions().stream()
-                .allMatch(it -> workforce.areHostsSilentFor(it, RECALL_AFTER));
   }
 
   public void assignHosts(ClusterMap.Builder map) {
@@ -83,13 +82,15 @@ public final class Staffing {
     }
     duties.forEach((duty, served) -> share(hostsFor(duty, served), served));
     posts.forEach(post -> addSpares(post, staying(post.shard(), post.region()).toList()));
-    posts.forEach(post -> addSpares(post, candidatesIn(post.region())));
+    posts.forEach(
+        post -> addSpares(post, candidatesIn(post.region(), post.shard().getJurisdiction())));
     shards.forEach(this::list);
   }
 
   /**
-   * Those of its members that have hosts, and the first in line within its jurisdiction that has
-   * any.
+   * Up to three regions that have hosts, in their line of succession. The first in line is among
+   * them, and so is the first whose hosts are not all silent. Its members' regions come before the
+   * rest, since a host commits quickest beside a replica.
    */
   private List<String> regionsOf(Group.Builder shard) {
     List<String> ofMembers = shard.getMembersList().stream().map(layout::regionOf).toList();
@@ -100,15 +101,42 @@ public final class Staffing {
             .filter(it -> hasHosts(shard, it))
             .sorted(layout.lineOfSuccession(shard))
             .toList();
-    return staffed.stream()
-        .filter(region -> ofMembers.contains(region) || region.equals(staffed.getFirst()))
-        .limit(LEAST_HOSTS.size())
-        .toList();
+    List<String> wanted =
+        Stream.of(
+                staffed.stream().limit(1),
+                staffed.stream().filter(ofMembers::contains),
+                staffed.stream())
+            .flatMap(regions -> regions)
+            .distinct()
+            .toList();
+    List<String> chosen =
+        new ArrayList<>(wanted.subList(0, Math.min(wanted.size(), LEAST_HOSTS.size())));
+    if (chosen.stream().allMatch(it -> isDeserted(shard, it))) {
+      wanted.stream()
+          .filter(it -> !isDeserted(shard, it))
+          .findFirst()
+          .ifPresent(living -> chosen.set(chosen.size() - 1, living));
+    }
+    return staffed.stream().filter(chosen::contains).toList();
   }
 
-  /** The fit hosts, or if the cluster has none, those that are draining or drained. */
-  private List<String> candidatesIn(String region) {
-    return needsDrainedHosts
+  private boolean isDeserted(Group.Builder shard, String region) {
+    return candidatesIn(region, shard.getJurisdiction()).isEmpty()
+        && workforce.areHostsSilentFor(region, RECALL_AFTER);
+  }
+
+  private boolean needsDrainedHosts(String jurisdiction) {
+    return needsDrainedHosts.computeIfAbsent(
+        jurisdiction,
+        _ ->
+            layout.regions().stream()
+                .filter(it -> layout.jurisdictions().allows(jurisdiction, it))
+                .allMatch(it -> workforce.areHostsSilentFor(it, RECALL_AFTER)));
+  }
+
+  /** The fit hosts, or if the jurisdiction allows none, those that are draining or drained. */
+  private List<String> candidatesIn(String region, String jurisdiction) {
+    return needsDrainedHosts(jurisdiction)
         ? layout.nodesIn(region).stream()
             .filter(node -> node.getRolesList().contains(Role.HOST))
             .map(NodeInfo::getId)
@@ -118,7 +146,8 @@ public final class Staffing {
   }
 
   private boolean hasHosts(Group.Builder shard, String region) {
-    return !candidatesIn(region).isEmpty() || staying(shard, region).findAny().isPresent();
+    return !candidatesIn(region, shard.getJurisdiction()).isEmpty()
+        || staying(shard, region).findAny().isPresent();
   }
 
   private Stream<String> staying(Group.Builder shard, String region) {
@@ -135,7 +164,7 @@ public final class Staffing {
           .forEach(i -> sharing.add(shard.getHosts(i)));
     }
     return Stream.concat(
-            candidatesIn(duty.region()).stream(),
+            candidatesIn(duty.region(), duty.pool().jurisdiction()).stream(),
             served.stream().flatMap(shard -> staying(shard, duty.region())))
         .distinct()
         .sorted(comparing(host -> !sharing.contains(host)))

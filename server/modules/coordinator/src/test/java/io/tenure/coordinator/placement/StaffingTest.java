@@ -171,6 +171,32 @@ class StaffingTest {
     assertThat(fleet.shards()).allMatch(shard -> shard.getHostsList().equals(List.of("b-host-1")));
   }
 
+  @Test
+  void whenTheOnlyOtherHostIsInARegionWithoutAReplica_itStandsByFromTheStart() {
+    startWithEach(1, "store");
+    fleet.join("a-host-1", "d-host-1");
+
+    fleet.run(5);
+
+    assertThat(fleet.shards())
+        .allSatisfy(it -> assertThat(it.getHostsList()).contains("a-host-1", "d-host-1"));
+  }
+
+  @Test
+  void whenAllHostsBesideTheReplicasDie_oneInAFurtherRegionServesUntilOneIsBack() {
+    startWithEach(1, "store");
+    fleet.join("a-host-1", "b-host-1", "c-host-1", "d-host-1");
+    fleet.run(5);
+    List.of("a-host-1", "b-host-1", "c-host-1").forEach(fleet.running::remove);
+
+    fleet.run(6);
+    assertThat(fleet.shards()).allMatch(shard -> shard.getHostsList().contains("d-host-1"));
+
+    fleet.join("a-host-1", "b-host-1", "c-host-1");
+    fleet.run(5);
+    assertThat(fleet.shards()).noneMatch(shard -> shard.getHostsList().contains("d-host-1"));
+  }
+
   private void assertStandsStillFor(int seconds) {
     fleet.quietSeconds = 0;
     fleet.run(seconds);

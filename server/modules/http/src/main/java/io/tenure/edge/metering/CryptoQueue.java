@@ -6,9 +6,11 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ServerChannel;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Ticker;
 import io.tenure.flow.FairQueue;
 import io.tenure.flow.SlicedWork;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -21,6 +23,10 @@ import java.util.SequencedSet;
  *
  * <p>Addresses take turns, round robin. All connections that have shown a bad token share one turn.
  * Their addresses take turns within it, because an honest client's token can be bad too.
+ *
+ * <p>A handshake is wasted unless it ends before its client gives up. So one that has begun goes
+ * first in its address's turn. Those that have waited long to begin share one turn, the newest
+ * first, and so the line stays short for the rest.
  */
 public final class CryptoQueue {
   /** About a second of work. HTTP/2 lets a few connections ask for far more than fits in memory. */
@@ -28,8 +34,19 @@ public final class CryptoQueue {
 
   private static final AttributeKey<Boolean> SHOWED_BAD_TOKEN = AttributeKey.valueOf("bad token");
 
+  /** Two such waits leave time for a round trip, within the five seconds that clients may give. */
+  private static final long LONG_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
+
   /** An address within a turn. */
   private record Sender(Object turn, Object address) {}
+
+  private static final Sender LATE = new Sender("late handshakes", "");
+
+  private enum Kind {
+    TOKEN,
+    NEW_HANDSHAKE,
+    BEGUN_HANDSHAKE
+  }
 
   /** Those who have jobs, in a line for each turn. */
   private final FairQueue<Object, Sender> senders = new FairQueue<>();
@@ -38,8 +55,10 @@ public final class CryptoQueue {
   private final Map<Sender, SequencedSet<Job>> jobs = new HashMap<>();
 
   private final SlicedWork slices;
+  private final Ticker clock;
 
   public CryptoQueue(EventExecutor loop) {
+    clock = loop.ticker();
     slices = BacklogQueue.slicesOn(loop, senders, this::takeTurn);
   }
 
@@ -76,28 +95,60 @@ public final class CryptoQueue {
 
   /** Runs the work in its turn, unless the channel has closed by then. */
   public void add(Channel channel, Runnable work) {
-    var job = new Job(channel, work);
-    jobs.computeIfAbsent(job.sender, _ -> new LinkedHashSet<>()).add(job);
-    senders.add(job.sender.turn(), job.sender);
-    channel.closeFuture().addListener(job);
+    add(new Job(channel, work, Kind.TOKEN));
+  }
+
+  /** The same for one flight of a handshake. */
+  void addFlight(Channel channel, Runnable work, boolean hasBegun) {
+    add(new Job(channel, work, hasBegun ? Kind.BEGUN_HANDSHAKE : Kind.NEW_HANDSHAKE));
+  }
+
+  private void add(Job job) {
+    job.joinQueue(senderOf(job.channel));
+    job.channel.closeFuture().addListener(job);
     slices.schedule();
   }
 
   /** The sender goes to the end of its line, and leaves that with its last job. */
   private void takeTurn(Sender sender) {
     senders.add(sender.turn(), sender);
-    jobs.get(sender).getFirst().run();
+    SequencedSet<Job> own = jobs.get(sender);
+    while (!sender.equals(LATE) && !own.isEmpty() && own.getFirst().isLate()) {
+      Job late = own.getFirst();
+      late.leaveQueue();
+      late.joinQueue(LATE);
+    }
+    if (!own.isEmpty()) {
+      own.getFirst().run();
+    }
   }
 
   private final class Job implements ChannelFutureListener {
     private final Channel channel;
-    private final Sender sender;
     private final Runnable work;
+    private final Kind kind;
+    private final long addedNanos = clock.nanoTime();
+    private Sender sender;
 
-    Job(Channel channel, Runnable work) {
+    Job(Channel channel, Runnable work, Kind kind) {
       this.channel = channel;
-      this.sender = senderOf(channel);
       this.work = work;
+      this.kind = kind;
+    }
+
+    boolean isLate() {
+      return kind == Kind.NEW_HANDSHAKE && clock.nanoTime() - addedNanos > LONG_WAIT_NANOS;
+    }
+
+    void joinQueue(Sender line) {
+      sender = line;
+      SequencedSet<Job> own = jobs.computeIfAbsent(sender, _ -> new LinkedHashSet<>());
+      if (kind == Kind.BEGUN_HANDSHAKE || sender.equals(LATE)) {
+        own.addFirst(this);
+      } else {
+        own.addLast(this);
+      }
+      senders.add(sender.turn(), sender);
     }
 
     void run() {

@@ -41,6 +41,7 @@ final class TlsRecordGate extends ByteToMessageDecoder {
   private Handlers.OfRequests connection;
 
   private int recordsLeft = RECORDS_PER_TURN;
+  private boolean hasBegun;
   private boolean isQueued;
   private boolean isInTurn;
   private boolean isHolding;
@@ -116,11 +117,12 @@ final class TlsRecordGate extends ByteToMessageDecoder {
 
   private boolean mayShakeHands() {
     if (isInTurn || (!isQueued && handshakes.tryNow())) {
+      hasBegun = true;
       return true;
     }
     if (!isQueued) {
       isQueued = true;
-      handshakes.add(context.channel(), this::takeTurn);
+      handshakes.addFlight(context.channel(), this::takeTurn, hasBegun);
     }
     return false;
   }

@@ -1,5 +1,7 @@
 package io.tenure.raft.election;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.tenure.raft.ReplicaId;
 import java.time.Duration;
 import java.util.HashMap;
@@ -7,9 +9,12 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * For how long a leader has listened in vain to each of its voters. Any sign of life starts the
- * count again, so a voter that is slow, refilling or held back by its gate is never silent. One
- * whose disk takes no writes is.
+ * For how long a group's leaders have listened in vain to each of its voters. Any sign of life
+ * starts the count again, so a voter that is slow, refilling or held back by its gate is never
+ * silent. One whose disk takes no writes is.
+ *
+ * <p>A leader tells its followers of the voters that it misses, and they go on counting. So a new
+ * leader does not start the wait afresh.
  *
  * <p>Only availability depends on this, never safety. It reads no clock.
  */
@@ -17,19 +22,54 @@ public final class SilentVoters {
   /** A longer gap between ticks is the leader's own pause, and says nothing about its peers. */
   private static final long LONGEST_TICK_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** A leader that has gone on for so long without naming a missing voter misses none. */
+  private static final long TOLD_AGAIN_WITHIN_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final Map<ReplicaId, Long> silentNanos = new HashMap<>();
   private long tickedNanos;
+  private long toldNanos;
 
   public SilentVoters(long nowNanos) {
     tickedNanos = nowNanos;
+    toldNanos = nowNanos;
   }
 
-  /** The peers are the other voters. */
+  /** For a leader. The peers are the other voters. */
   public void tick(List<ReplicaId> peers, long nowNanos) {
+    silentNanos.keySet().retainAll(peers);
+    peers.forEach(peer -> silentNanos.putIfAbsent(peer, 0L));
+    countUpTo(nowNanos);
+    toldNanos = nowNanos;
+  }
+
+  /** For a replica that does not lead, and last heard a leader so long ago. */
+  public void tickAsFollower(long quietNanos, long nowNanos) {
+    if (nowNanos - quietNanos - toldNanos > TOLD_AGAIN_WITHIN_NANOS) {
+      silentNanos.clear();
+    } else if (quietNanos > TOLD_AGAIN_WITHIN_NANOS) {
+      // Nobody leads, so a voter has no reason to be heard.
+      tickedNanos = nowNanos;
+    }
+    countUpTo(nowNanos);
+  }
+
+  private void countUpTo(long nowNanos) {
     long elapsedNanos = Math.min(nowNanos - tickedNanos, LONGEST_TICK_NANOS);
     tickedNanos = nowNanos;
-    silentNanos.keySet().retainAll(peers);
-    peers.forEach(peer -> silentNanos.merge(peer, elapsedNanos, Long::sum));
+    silentNanos.replaceAll((_, nanos) -> nanos + elapsedNanos);
+  }
+
+  /** Takes a leader's word for all the voters that it misses. */
+  public void told(Map<ReplicaId, Long> missing, long nowNanos) {
+    silentNanos.clear();
+    silentNanos.putAll(missing);
+    tickedNanos = nowNanos;
+    toldNanos = nowNanos;
+  }
+
+  /** Those that have been silent for at least so long, and for how long. */
+  public Map<ReplicaId, Long> missingFor(long nanos) {
+    return silentFor(nanos).stream().collect(toMap(peer -> peer, silentNanos::get));
   }
 
   public void heard(ReplicaId peer) {

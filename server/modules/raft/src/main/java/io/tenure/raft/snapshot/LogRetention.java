@@ -105,7 +105,7 @@ public final class LogRetention {
     earlierAppliedIndex = appliedIndex;
   }
 
-  /** Takes the last entry that each peer is known to have. There are none unless this leads. */
+  /** Takes the last entry that each peer is known to have. A follower has its leader's word. */
   public synchronized void notePeers(Collection<Long> savedIndexes) {
     leastSavedIndex = savedIndexes.stream().reduce(Long.MAX_VALUE, Math::min);
   }
