@@ -26,8 +26,7 @@ public final class SlicedWork {
   private boolean isScheduled;
 
   /**
-   * @param afterPoll runs a task once the loop has polled, as a timer does and a plain task does
-   *     not
+   * @param afterPoll runs a task once the loop has polled, and has run those that were waiting
    * @param turn does one piece of the work
    * @param mostTurns ends a slice even if the clock has not moved
    */

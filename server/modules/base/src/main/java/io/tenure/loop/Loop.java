@@ -41,6 +41,14 @@ public interface Loop extends Executor {
   }
 
   /**
+   * Runs the next slice of a long piece of work, after the tasks that are waiting. A timer alone
+   * would go ahead of each of them, and a thousand tiny tasks would then take a thousand slices.
+   */
+  default void executeAfterOthers(Runnable slice) {
+    after(0, () -> execute(slice));
+  }
+
+  /**
    * Runs the task once the work that is waiting has been done, and before the loop sleeps. Only the
    * loop's own tasks may call this. Most use an {@link EndOfPass}, which asks once for each pass.
    */

@@ -61,8 +61,7 @@ final class Entrance {
     if (!waiting.isEmpty() && !isScheduled) {
       isScheduled = true;
       long scheduledNanos = loop.nanoTime();
-      // A loop polls its sockets before a timer, but not before a plain task.
-      loop.after(0, () -> runSlice(loop.nanoTime() - scheduledNanos));
+      loop.executeAfterOthers(() -> runSlice(loop.nanoTime() - scheduledNanos));
     }
   }
 

@@ -28,7 +28,7 @@ public final class FanOutQueue {
     slices =
         new SlicedWork(
             loop::nanoTime,
-            task -> loop.after(0, task),
+            loop::executeAfterOthers,
             waiting::isEmpty,
             this::takeTurn,
             MOST_TURNS_PER_SLICE);
