@@ -57,13 +57,14 @@ public final class SlicedWork {
     }
   }
 
+  /** How long a slice may take, when the loop has spent so long on all else. */
+  public static long sliceAfter(long otherNanos) {
+    return Math.max(Math.min(otherNanos, LONGEST_EQUAL_NANOS), otherNanos / LEAST_SHARE_DIVISOR);
+  }
+
   private void runSlice(long scheduledNanos) {
     long nowNanos = clock.getAsLong();
-    long otherNanos = nowNanos - scheduledNanos;
-    long sliceNanos =
-        Math.max(
-            Math.clamp(otherNanos, SHORTEST_NANOS, LONGEST_EQUAL_NANOS),
-            otherNanos / LEAST_SHARE_DIVISOR);
+    long sliceNanos = Math.max(SHORTEST_NANOS, sliceAfter(nowNanos - scheduledNanos));
     try {
       for (int turns = 0;
           turns < mostTurns && !isDone.getAsBoolean() && clock.getAsLong() - nowNanos < sliceNanos;

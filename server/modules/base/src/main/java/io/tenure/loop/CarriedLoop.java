@@ -96,6 +96,11 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
     after(0, task);
   }
 
+  @Override
+  public final void executeAfterOthers(Runnable slice) {
+    atEndOfPass(() -> execute(slice));
+  }
+
   /** Any thread may call this. A timer that is due goes ahead of the waiting tasks. */
   @Override
   public final void after(long delayNanos, Runnable task) {

@@ -41,8 +41,9 @@ public interface Loop extends Executor {
   }
 
   /**
-   * Runs the next slice of a long piece of work, after the tasks that are waiting. A timer alone
-   * would go ahead of each of them, and a thousand tiny tasks would then take a thousand slices.
+   * Runs the next slice of a long piece of work, after the tasks that are waiting, and in a later
+   * pass. A timer alone would go ahead of each of them, and a plain task would keep the sockets
+   * unread. Only the loop's own tasks may call this.
    */
   default void executeAfterOthers(Runnable slice) {
     after(0, () -> execute(slice));

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +29,25 @@ class ThreadLoopTest {
     await().until(() -> ranAt.isDone() && seen.size() == 2);
     assertThat(Duration.ofNanos(ranAt.join() - start)).isGreaterThan(Duration.ofMillis(50));
     assertThat(seen).containsExactly("first", "second");
+  }
+
+  @Test
+  void longWorkGoesOnInSlices_allWaitingTasksRunBetweenTwoOfThem() {
+    loop.execute(
+        () -> {
+          loop.executeAfterOthers(() -> slice(3));
+          IntStream.range(0, 1000).forEach(_ -> loop.execute(() -> seen.add("task")));
+        });
+
+    await().until(() -> seen.size() == 1003);
+    assertThat(seen.indexOf("slice")).isEqualTo(1000);
+  }
+
+  private void slice(int left) {
+    seen.add("slice");
+    if (left > 1) {
+      loop.executeAfterOthers(() -> slice(left - 1));
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.tenure.edge.http;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.util.concurrent.EventExecutor;
+import io.tenure.flow.SlicedWork;
 import java.util.ArrayDeque;
 
 /**
@@ -62,8 +63,10 @@ public final class Flusher {
   }
 
   private void flush() {
-    // As much time as the loop has just spent on all else, or busy readers would starve the rest.
-    long untilNanos = 2 * loop.ticker().nanoTime() - scheduledNanos;
+    // Its time grows with what the loop has just spent on all else, or busy readers would starve
+    // it.
+    long begunNanos = loop.ticker().nanoTime();
+    long untilNanos = begunNanos + SlicedWork.sliceAfter(begunNanos - scheduledNanos);
     // A response can lead to the next, if its client has sent ahead. That one waits for a new turn.
     for (int left = responses.size(); left > 0; left--) {
       responses.remove().flush();
