@@ -24,6 +24,7 @@ import io.tenure.coordinator.placement.Relief;
 import io.tenure.coordinator.placement.ShardTraffic;
 import io.tenure.coordinator.placement.Staffing;
 import io.tenure.coordinator.placement.StalledMoves;
+import io.tenure.coordinator.purges.ArchivePlanner;
 import io.tenure.coordinator.purges.Purges;
 import io.tenure.coordinator.shares.SharePlanner;
 import io.tenure.wire.ClusterMap;
@@ -89,8 +90,12 @@ public final class Planner {
       // No other group runs yet, and the earlier release may still have to go on from this map.
       return map.build();
     }
+<<<<<<< HEAD
     OperatorKeys.note(map, census);
     Ancestry.note(map, census);
+=======
+    new ArchivePlanner(map, census).advance();
+>>>>>>> d6258d1be
     map.setFailureTimeoutMillis((int) policy.failureTimeout().toMillis());
     map.getGroupsBuilderList().forEach(ReplicaNumbers::update);
     distances.note(map, census);
