@@ -90,12 +90,9 @@ public final class Planner {
       // No other group runs yet, and the earlier release may still have to go on from this map.
       return map.build();
     }
-<<<<<<< HEAD
     OperatorKeys.note(map, census);
     Ancestry.note(map, census);
-=======
     new ArchivePlanner(map, census).advance();
->>>>>>> d6258d1be
     map.setFailureTimeoutMillis((int) policy.failureTimeout().toMillis());
     map.getGroupsBuilderList().forEach(ReplicaNumbers::update);
     distances.note(map, census);
