@@ -7,3 +7,7 @@
 - **Tried:** A run of its own for the hook. In TypeScript the second run may get another process, and would lose what the hook has left in a field.
 - **Cost:** Such a room parses each edit twice, and in TypeScript asks the host once more.
 - **Test:** `YjsRoomTest` and `yjs-room.test.ts`.
+
+## The first fix dropped edits
+
+A bundle has its own worker, and that of 0.4.0 never asks for the waiting edit, which was then confirmed and not saved. A second reader found that before any release. A bundle now says that it can, and any other keeps the earlier order. An edit that nobody has taken fails its turn. `EarlierBundleTest` runs a bundle of 0.4.0.

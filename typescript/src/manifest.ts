@@ -27,6 +27,8 @@ export interface TypeDescription {
   keepsInstance?: { resumesSockets: boolean };
   /** The class extends `YjsRoom`. */
   isYjsRoom?: true;
+  /** Its worker knows the order "?e", which that of an earlier bundle does not. */
+  admitsEdits?: true;
   /** The class has "~stores", which must name every field whose type the build cannot see. */
   namesHiddenFields: boolean;
   methods: Record<string, MethodDescription>;

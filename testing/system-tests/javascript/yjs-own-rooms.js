@@ -78,6 +78,32 @@ async function checkGap(room, padding) {
   innocent.leave();
 }
 
+/** Its client deletes a map's losing value and spare format marks by itself, which is no edit. */
+async function checkViewer() {
+  const [ann, viewer] = ["ann", "viewer"].map((user) => enter("gallery", "one", user));
+  await synced(ann, viewer);
+  ann.doc.getText("notes").insert(0, "plain");
+  const rivals = [new Y.Doc(), new Y.Doc()].map((doc) => {
+    Y.applyUpdate(doc, Y.encodeStateAsUpdate(ann.doc));
+    doc.getText("notes").format(0, 5, { bold: true });
+    doc.getMap("shapes").set("box", doc.clientID);
+    return Y.encodeStateAsUpdate(doc);
+  });
+  await until("the text", () => notesOf(viewer.doc) === "plain");
+  // An editor who has both would tidy too, so this one sends them without applying them.
+  ann.provider.ws.onmessage = () => {};
+  rivals.forEach((update) => ann.doc.emit("update", [update, null]));
+  const isSaved = async () =>
+    viewer.doc.store.clients.size === 3 &&
+    Y.equalSnapshots(Y.snapshot(viewer.doc), Y.snapshot(await roomsOwnCopy("gallery/one")));
+  await until("the spare marks to go", isSaved);
+  assert.deepEqual(viewer.seen.closeCodes, []);
+
+  ann.leave();
+  viewer.doc.getText("notes").delete(0, 1);
+  await closedWith(4409, viewer);
+}
+
 /** A slow turn usually costs its process, and with that the document which it has built. */
 async function buildLargeDocument() {
   const [writer, reader] = [enter("sheet", "large"), enter("sheet", "large")];
@@ -112,5 +138,6 @@ async function editThroughHarm() {
 await Promise.all([checkRules("note"), checkRules("page")]);
 await closedWith(4400, enter("banker", "no room"));
 await Promise.all([checkGap("small-gap", 0), checkGap("large-gap", 400_000)]);
+await checkViewer();
 await buildLargeDocument();
 await editThroughHarm();

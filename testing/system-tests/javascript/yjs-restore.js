@@ -22,6 +22,7 @@ async function restore(moment) {
 }
 
 const [author, watcher, eraser] = [enter(), enter(), enter()];
+author.doc.getText("large").insert(0, "x".repeat(10_000));
 text(author).insert(0, "good text");
 await Promise.all([shows(watcher, "good text"), shows(eraser, "good text")]);
 await sleep(5);
@@ -37,6 +38,12 @@ await shows(watcher, "bad good text");
 const undo = await restore(good);
 eraser.provider.connect();
 await Promise.all([author, watcher, eraser].map(refused));
+
+// A cache may load while the handshake is under way.
+const loading = enter();
+const loadCache = () => Y.applyUpdate(loading.doc, Y.encodeStateAsUpdate(eraser.doc));
+loading.provider.on("status", ({ status }) => status === "connected" && queueMicrotask(loadCache));
+await refused(loading);
 
 const [newcomer, other] = [enter(), enter()];
 await shows(newcomer, "good text");

@@ -153,6 +153,7 @@ export class Describer {
     if (instance.getProperty("~yjsRoom")) {
       base = this.#checker.getDeclaredTypeOfSymbol(this.#ours.get("YjsRoom")!);
       type.isYjsRoom = true;
+      type.admitsEdits = true;
       type.hasPlainFields = true;
     }
     for (const member of instance.getProperties()) {

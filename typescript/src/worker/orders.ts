@@ -10,7 +10,10 @@ import { requestIn } from "./web.js";
 
 export type Instance = Record<string, (...args: unknown[]) => unknown>;
 
-/** An order is a method's name. If `onClientCall` is to run first, "?r" or "?w" comes before it. */
+/**
+ * An order is a method's name. If `onClientCall` is to run first, "?r" or "?w" comes before it, or
+ * "?e" if an editor's change waits for that.
+ */
 export function methodIn(order: string): string {
   return order[0] === "?" ? order.slice(2) : order;
 }
@@ -61,9 +64,7 @@ export function carryOut(order: string, turn: Turn, instance: Instance, args: un
   const goOn = () => {
     // This throws if the run has failed or ended meanwhile.
     turnOf(turn.owner).tell("method");
-    return method !== "onEdit" || admitEdit(turn)
-      ? invoke(method, turn, instance, args)
-      : undefined;
+    return order[1] !== "e" || admitEdit(turn) ? invoke(method, turn, instance, args) : undefined;
   };
   return isPromise(verdict) ? Promise.resolve(verdict).then(goOn) : goOn();
 }

@@ -165,3 +165,20 @@ export class Board extends YjsRoom {
     return this.#editsOfPeers;
   }
 }
+
+/** Lets the user "viewer" only follow. */
+export class Gallery extends Sheet {
+  #viewers = this.map<true>("viewers");
+
+  protected override onConnect({ socket, parameters }: Connection) {
+    if (parameters.user === "viewer") {
+      this.#viewers.set(socket, true);
+    }
+  }
+
+  protected override onEdit() {
+    if (this.#viewers.has(this.callingSocket()!)) {
+      throw new Rejected("a viewer may only read");
+    }
+  }
+}

@@ -7,6 +7,7 @@ import io.tenure.payload.YjsCalls;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import io.tenure.yjs.JoinedPages;
+import io.tenure.yjs.Messages;
 import io.tenure.yjs.UpdateSplitter;
 import io.tenure.yjs.Yjs;
 import java.util.Map;
@@ -25,7 +26,14 @@ record LocalEditor(LocalClient client) {
 
   private Reply upload(ByteString update) {
     if (update.isEmpty() || !UpdateSplitter.isNeededFor(update)) {
-      return call("edit", Map.of("update", update.toByteArray()));
+      Reply reply = call("edit", Map.of("update", update.toByteArray()));
+      boolean mayBeNoEdit =
+          reply.getStatus() == Status.REJECTED
+              && !update.isEmpty()
+              && !Messages.insertsAnything(update);
+      return mayBeNoEdit
+          ? call("restore", Map.of("update", update.toByteArray(), "isEdit", true))
+          : reply;
     }
     var parts = new UpdateSplitter(update);
     String id = UUID.randomUUID().toString();

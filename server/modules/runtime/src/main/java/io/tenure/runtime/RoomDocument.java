@@ -24,7 +24,7 @@ public interface RoomDocument {
     }
 
     /** The object is "type/name". */
-    RoomDocument open(String object);
+    RoomDocument open(String object, boolean hasEditHook);
 
     /** See {@link ObjectType#rowsLeftByDeletion}. */
     Map<ByteString, ByteString> rowsLeftByDeletion(TurnState state);

@@ -35,7 +35,7 @@ public final class RoomInstance implements ObjectType.Instance {
   public RoomInstance(UserObject own, RoomDocument.Factory documents, String object) {
     this.own = own;
     this.documents = documents;
-    this.document = documents.open(object);
+    this.document = documents.open(object, own.services().hasHook(ObjectType.EDIT_HOOK));
   }
 
   /** That of the turn on this thread. */
@@ -51,7 +51,7 @@ public final class RoomInstance implements ObjectType.Instance {
       return runOwnCode(method, arguments, state);
     }
     String call = YjsCalls.documentsMethodOf(method);
-    boolean mustWait = own.services().hasHook(ObjectType.CLIENT_CALL_HOOK);
+    boolean mustWait = own.services().admitsEdits();
     long eventBefore = state.lastEvent();
     RoomDocument.Served first = document.serve(call, arguments, state, /* takesNews= */ !mustWait);
     served = first.outcome();
@@ -71,7 +71,10 @@ public final class RoomInstance implements ObjectType.Instance {
             ByteString.EMPTY, /* fromQuery= */ false, arguments.caller(), arguments.socket());
     try {
       Outcome verdict = runOwnCode(ObjectType.EDIT_HOOK, ofEditor, state);
-      return verdict instanceof Outcome.Returned ? served : verdict;
+      if (!(verdict instanceof Outcome.Returned)) {
+        return verdict;
+      }
+      return isInEditHook ? served : new Outcome.Failed("the room's code has not taken the edit");
     } finally {
       waitingEdit = null;
     }

@@ -18,6 +18,11 @@ public interface TypeServices extends ObjectType {
   /** Null unless the type is a Yjs room. */
   RoomDocument.Factory documents();
 
+  /** Whether its code calls {@link RoomInstance#admitEdit} between its two hooks for an edit. */
+  default boolean admitsEdits() {
+    return hasHook(CLIENT_CALL_HOOK);
+  }
+
   @Override
   default boolean isYjsRoom() {
     return documents() != null;

@@ -33,8 +33,8 @@ public final class EmbeddedDocument implements RoomDocument {
     public Provider() {}
 
     @Override
-    public RoomDocument open(String object) {
-      return new EmbeddedDocument(type.newInstance(object));
+    public RoomDocument open(String object, boolean hasEditHook) {
+      return new EmbeddedDocument(type.newInstance(object), hasEditHook);
     }
 
     @Override
@@ -61,6 +61,8 @@ public final class EmbeddedDocument implements RoomDocument {
           "commitIn");
   private static final Arguments NONE = new Arguments(ByteString.EMPTY, /* fromQuery= */ false);
 
+  final boolean hasEditHook;
+
   private final ObjectType.Instance instance;
 
   /** The events of the last call that an editor has made. */
@@ -72,8 +74,9 @@ public final class EmbeddedDocument implements RoomDocument {
   private boolean takesNews;
   private boolean hasNews;
 
-  private EmbeddedDocument(ObjectType.Instance instance) {
+  private EmbeddedDocument(ObjectType.Instance instance, boolean hasEditHook) {
     this.instance = instance;
+    this.hasEditHook = hasEditHook;
   }
 
   @Override

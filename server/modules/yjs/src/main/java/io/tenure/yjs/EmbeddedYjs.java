@@ -41,6 +41,13 @@ final class EmbeddedYjs extends Yjs {
     return EmbeddedDocument.RUNNING.get().admitsNews();
   }
 
+  /** A hook may refuse all edits of a viewer, whose client makes some deletions by itself. */
+  @Override
+  boolean areNoEdit(List<UpdateReader.Deletion> deletions) {
+    return EmbeddedDocument.RUNNING.get().hasEditHook
+        && IdleDeletions.changeNothing(deletions, fromChunk(0));
+  }
+
   @Override
   void announce(byte[] event) {
     super.announce(event);

@@ -40,6 +40,22 @@ record RestoreMark(long event) {
     return out.finish().getFirst();
   }
 
+  /**
+   * Whether the update is a copy of the document from before the restore, whose deletions could
+   * undo that. Only a copy repeats what the document has, and a later one has the mark too.
+   */
+  boolean isMissingFromCopy(ByteString update, DeletedAuthors earlier, StateVector document) {
+    boolean repeats =
+        UpdateReader.hasStruct(
+            update,
+            it ->
+                earlier.contains(it.id().client())
+                    && it.start() < document.clockOf(it.id().client()));
+    return repeats
+        && !UpdateReader.hasStruct(update, it -> it.id().client() == author())
+        && new Decoder(UpdateReader.readStructs(update, _ -> {})).number() > 0;
+  }
+
   boolean isIn(byte[] stateVector) {
     return StateVector.decode(ByteString.copyFrom(stateVector), it -> it == author())
             .clockOf(author())

@@ -140,6 +140,11 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs {
     return true;
   }
 
+  /** Whether these new deletions can be stored without counting as anybody's edit. */
+  boolean areNoEdit(List<UpdateReader.Deletion> deletions) {
+    return false;
+  }
+
   /** Adds an update, or the {@linkplain Messages#notice notice} of a large one, to the events. */
   void announce(byte[] event) {
     emit(event);
@@ -157,7 +162,7 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs {
 
   /** It usually reads nothing of the document. */
   final Optional<String> take(byte[] update, boolean refusesGaps) {
-    requireNothingDeletedIn(update);
+    requireNothingDeletedIn(update, /* isWhole= */ true);
     if (!check(update) || !admitsNews()) {
       return Optional.empty();
     }
@@ -225,16 +230,17 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs {
     stage(id, index, part);
   }
 
-  /** Whether the update inserts anything that the document lacks. */
+  /** Whether the update inserts anything that the document lacks. It refuses an earlier copy. */
   @ReadOnly
   public boolean lacks(byte[] update) {
+    requireNothingDeletedIn(update, /* isWhole= */ true);
     MergedUpdates known = outlineWith(updates.all().values());
     return unlessMalformed(() -> known.lacksStructsOf(ByteString.copyFrom(update)));
   }
 
   /** Takes the next part of a large update, counting from 0. It has no effect until its commit. */
   public void stage(String id, int index, byte[] part) {
-    requireNothingDeletedIn(part);
+    requireNothingDeletedIn(part, /* isWhole= */ false);
     var _ = check(part);
     var merged = new MergedUpdates();
     merged.add(ByteString.copyFrom(part));
@@ -299,13 +305,17 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs {
    *     aside.
    */
   public void restore(byte[] update, Optional<Boolean> isEdit) {
-    requireNothingDeletedIn(update);
+    requireNothingDeletedIn(update, /* isWhole= */ true);
     var _ = check(update);
     MergedUpdates sent = MergedUpdates.withoutContent();
     sent.add(ByteString.copyFrom(update));
     dropKnownDeletions(sent);
     MergedUpdates known = outlineWith(updates.all().values());
-    if (known.add(sent.outline()) && admitsNews()) {
+    if (sent.deletionCount() > 0
+        && !known.lacksStructsOf(sent.outline())
+        && areNoEdit(sent.deletions())) {
+      store(UpdateWriter.of(sent.deletions()).toByteArray());
+    } else if (known.add(sent.outline()) && admitsNews()) {
       if (refusesGapsIn(isEdit)) {
         requireAllOf(new StateVector().addNeedsOf(ByteString.copyFrom(update)), known.state());
       }
@@ -395,7 +405,7 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs {
     }
   }
 
-  private void requireNothingDeletedIn(byte[] update) {
+  private void requireNothingDeletedIn(byte[] update, boolean isWhole) {
     requireNoDeletedAuthors(
         deleted -> {
           Set<Long> found = new HashSet<>();
@@ -409,7 +419,13 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs {
                   });
           return found;
         },
-        _ -> hasLostStructsIn(update));
+        mark ->
+            hasLostStructsIn(update)
+                || (isWhole
+                    && mark.isMissingFromCopy(
+                        ByteString.copyFrom(update),
+                        deletedAuthors,
+                        outlineWith(updates.all().values()).state())));
   }
 
   /** Whether it has more of an earlier author than the document that has been set back. */

@@ -76,6 +76,7 @@ final class YjsSocket extends Socket {
   private boolean beganEmpty;
 
   private int earlyUpdates;
+  private int earlyCopies;
 
   /** Until it has, it is shown nobody, so that the first state which it sends must be its own. */
   private boolean hasAnsweredHandshake;
@@ -234,6 +235,9 @@ final class YjsSocket extends Socket {
     } else {
       // It may follow edits that were made offline. The answer will bring those, and this too.
       owesAnswer = true;
+      if (update.size() > MOST_BYTES_OF_EARLY_UPDATE && ++earlyCopies <= MOST_EARLY_UPDATES) {
+        upload.checkDuringHandshake(update);
+      }
     }
   }
 
@@ -268,7 +272,7 @@ final class YjsSocket extends Socket {
   }
 
   /** Whether the room is of an application's type, and not of the built-in one. */
-  private boolean isOwnRoom() {
+  boolean isOwnRoom() {
     return !object().startsWith(Yjs.TYPE + "/");
   }
 

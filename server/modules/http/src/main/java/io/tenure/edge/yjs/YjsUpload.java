@@ -7,14 +7,16 @@ import io.netty.util.concurrent.EventExecutor;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.edge.metering.Holdings;
+import io.tenure.yjs.CopySketch;
 import io.tenure.yjs.MalformedException;
+import io.tenure.yjs.Messages;
 import io.tenure.yjs.UpdateSplitter;
 import io.tenure.yjs.Yjs;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Queue;
 import java.util.UUID;
 
 /**
@@ -31,7 +33,14 @@ import java.util.UUID;
 final class YjsUpload {
   private enum Kind {
     EDIT,
-    DURING_HANDSHAKE,
+
+    /**
+     * It is saved only if it is news, and the room's hooks judge it only if it changes anything.
+     */
+    PERHAPS_NO_EDIT,
+
+    /** The handshake's answer brings its news, so it is only checked. */
+    LEFT_TO_ANSWER,
     HANDSHAKE_ANSWER
   }
 
@@ -63,7 +72,7 @@ final class YjsUpload {
   private final YjsMemory memory;
 
   /** Those that are not known to be saved. The call that is out is for the first of them. */
-  private final Queue<Update> unsaved = new ArrayDeque<>();
+  private final Deque<Update> unsaved = new ArrayDeque<>();
 
   private long heldBytes;
   private boolean hasFailed;
@@ -102,7 +111,8 @@ final class YjsUpload {
     if (hasFailed) {
       return;
     }
-    var update = new Update(bytes, kind, UpdateSplitter.isNeededFor(bytes));
+    var update =
+        new Update(bytes, kind, kind != Kind.LEFT_TO_ANSWER && UpdateSplitter.isNeededFor(bytes));
     unsaved.add(update);
     heldBytes += update.heldBytes();
     socket.countUnanswered(update.weight());
@@ -118,7 +128,18 @@ final class YjsUpload {
    */
   void addDuringHandshake(ByteString bytes) {
     needsLife = true;
-    add(bytes, Kind.DURING_HANDSHAKE);
+    add(bytes, Kind.PERHAPS_NO_EDIT);
+  }
+
+  /**
+   * For such an update that the handshake's answer will bring. If it is a copy from before the room
+   * was set back, only its deletions are in that answer, which then looks like an edit.
+   */
+  void checkDuringHandshake(ByteString bytes) {
+    if ((life == null || life > 0) && Messages.insertsAnything(bytes)) {
+      needsLife = true;
+      add(bytes, Kind.LEFT_TO_ANSWER);
+    }
   }
 
   /**
@@ -146,6 +167,11 @@ final class YjsUpload {
     Update first = unsaved.element();
     if (needsLife && life == null) {
       socket.call("life", Map.of(), this::takeLife);
+    } else if (first.kind == Kind.LEFT_TO_ANSWER && life == 0) {
+      // The room has had no other document.
+      saved(1);
+    } else if (first.kind == Kind.LEFT_TO_ANSWER) {
+      checkOrigin(new CopySketch(first.bytes));
     } else if (first.needsParts) {
       parts = new UpdateSplitter(first.bytes);
       countParts();
@@ -153,6 +179,21 @@ final class YjsUpload {
       callInLife("restore", withKind(Map.of("update", first.bytes.toByteArray())), () -> saved(1));
     } else {
       saveSmallOnes();
+    }
+  }
+
+  private void checkOrigin(CopySketch sketch) {
+    if (hasFailed) {
+      return;
+    }
+    try {
+      if (sketch.readOn()) {
+        loop.schedule(() -> checkOrigin(sketch), 0, NANOSECONDS);
+      } else {
+        call("lacks", Map.of("update", sketch.finish().toByteArray()), () -> saved(1));
+      }
+    } catch (MalformedException e) {
+      fail(Result.refusal(Code.BAD_REQUEST, e.getMessage()));
     }
   }
 
@@ -258,12 +299,30 @@ final class YjsUpload {
         arguments,
         result -> {
           if (result.code() != Code.OK) {
-            fail(result);
-
+            refused(result);
           } else if (!hasFailed) {
             then.run();
           }
         });
+  }
+
+  /**
+   * A client tidies format marks away by itself, even a viewer's. Telling that from an edit takes
+   * the whole document, so the room is asked to only once a hook has refused the deletions.
+   */
+  private void refused(Result why) {
+    boolean mayBeNoEdit =
+        socket.isOwnRoom()
+            && why.code() == Code.REJECTED
+            && !unsaved.isEmpty()
+            && unsaved.element().sharesACall()
+            && !Messages.insertsAnything(unsaved.element().bytes);
+    if (mayBeNoEdit) {
+      unsaved.addFirst(new Update(unsaved.remove().bytes, Kind.PERHAPS_NO_EDIT, false));
+      saveNext();
+    } else {
+      fail(why);
+    }
   }
 
   /** Adds whether the first update is an edit. */

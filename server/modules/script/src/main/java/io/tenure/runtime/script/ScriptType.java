@@ -87,6 +87,9 @@ final class ScriptType implements TypeServices {
   private final InstanceLife instanceLife;
   private final RoomDocument.Factory documents;
 
+  /** A bundle has its own worker, and that of 0.4.0 expects an edit to be in the document. */
+  private final boolean canAdmitEdits;
+
   /** Null unless the class has the hook that is told of those. */
   private final ClientCalls clientCalls;
 
@@ -116,6 +119,7 @@ final class ScriptType implements TypeServices {
     this.keepers = workers.keepers;
     this.documents =
         description.path("isYjsRoom").asBoolean(false) ? RoomDocument.Factory.load() : null;
+    this.canAdmitEdits = description.path("admitsEdits").asBoolean(false);
     JsonNode keeps = description.path("keepsInstance");
     this.instanceLife =
         InstanceLife.of(keeps.isObject(), keeps.path("resumesSockets").asBoolean(false));
@@ -187,11 +191,22 @@ final class ScriptType implements TypeServices {
   }
 
   /**
-   * What a worker is told to run. If onClientCall is to run first, "?r" or "?w" comes before it.
+   * What a worker is told to run. If onClientCall is to run first, "?r" or "?w" comes before it, or
+   * "?e" if an edit waits for that.
    */
   String orderFor(Method method, Arguments arguments) {
     ClientCall call = clientCalls == null ? null : clientCalls.of(method.key, arguments);
-    return call == null ? method.name : (call.isReadOnly() ? "?r" : "?w") + method.name;
+    if (call == null) {
+      return method.name;
+    } else if (method.key.equals(EDIT_HOOK) && admitsEdits()) {
+      return "?e" + method.name;
+    }
+    return (call.isReadOnly() ? "?r" : "?w") + method.name;
+  }
+
+  @Override
+  public boolean admitsEdits() {
+    return canAdmitEdits && clientCalls != null;
   }
 
   @Override
