@@ -370,9 +370,12 @@ final class Node implements NodeControls {
 
   @Override
   public synchronized Optional<Feed> feed() {
-    feed =
-        feed != null ? feed : new Feed(options.archive, () -> wiring.layout().map().getCluster());
-    return Optional.of(feed);
+    if (feed == null && cluster.isPresent()) {
+      feed =
+          new Feed(
+              options.archive, () -> wiring.layout().map().getCluster(), cluster.get()::fields);
+    }
+    return Optional.ofNullable(feed);
   }
 
   @Override

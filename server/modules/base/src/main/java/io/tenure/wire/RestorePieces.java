@@ -26,6 +26,11 @@ public final class RestorePieces {
         ByteString.copyFrom(ByteBuffer.allocate(Integer.BYTES).putInt(index).flip()));
   }
 
+  /** Where the next answer to a {@code reads_from} is to begin. */
+  public static ByteString keyAfter(ByteString key) {
+    return key.concat(ByteString.copyFrom(new byte[1]));
+  }
+
   /** Whether all pieces have arrived, and some have yet to be copied into place. */
   public static boolean isDecided(RestoreHead head) {
     return head.getStage() == RestoreHead.Stage.DECIDED

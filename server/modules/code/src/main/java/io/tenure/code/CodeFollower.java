@@ -7,6 +7,7 @@ import io.tenure.cluster.GroupClient;
 import io.tenure.host.code.CodeSource;
 import io.tenure.host.code.CodeVersion;
 import io.tenure.runtime.Limits;
+import io.tenure.runtime.shapes.ShapeBytes;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Bundle;
@@ -310,7 +311,11 @@ public final class CodeFollower implements CodeSource, Receiver {
               .distinct()
               .filter(context.layout()::isShard)
               .forEach(this::raiseMark);
-          pending.reply(CodeReply.newBuilder());
+          if (pending.request.getAsksForFields()) {
+            describeFields(pending);
+          } else {
+            pending.reply(CodeReply.newBuilder());
+          }
         };
     enqueue(then);
     pending.replyAtTheLatest(
@@ -321,6 +326,13 @@ public final class CodeFollower implements CodeSource, Receiver {
             waiting.remove(then);
           }
         });
+  }
+
+  private void describeFields(Pending pending) {
+    whenDone(
+        loader.fields().thenApply(ShapeBytes::ofTypes),
+        fields -> pending.reply(CodeReply.newBuilder().setFields(fields)),
+        why -> pending.reply(CodeReply.newBuilder().setRefusal(why)));
   }
 
   private void raiseMark(int shard) {

@@ -2,6 +2,7 @@ package io.tenure.code;
 
 import com.google.protobuf.ByteString;
 import io.tenure.host.code.CodeVersion;
+import io.tenure.runtime.shapes.TypeFields;
 import io.tenure.wire.Bundle;
 import io.tenure.wire.CodeReply;
 import io.tenure.wire.Deployment;
@@ -26,6 +27,11 @@ public interface CodeLoader {
   default void admitThrough(Admission admission) {}
 
   CodeVersion present();
+
+  /** Describes the types of the present version. A loader whose code has no shapes has none. */
+  default CompletableFuture<List<TypeFields>> fields() {
+    return CompletableFuture.completedFuture(List.of());
+  }
 
   /** Loads the bundles without running them, and describes each one's types. */
   CompletableFuture<List<CodeReply.Types>> prepare(List<SignedBundle> bundles, Pieces pieces);

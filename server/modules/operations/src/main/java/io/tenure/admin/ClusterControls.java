@@ -1,5 +1,6 @@
 package io.tenure.admin;
 
+import com.google.protobuf.ByteString;
 import io.tenure.wire.LogPosition;
 import java.util.BitSet;
 import java.util.List;
@@ -39,6 +40,12 @@ public interface ClusterControls {
 
   /** What the object's code has logged after a position. Fails if no replica answers in time. */
   CompletableFuture<LogReader.LogPage> log(String object, LogPosition after);
+
+  /**
+   * The types that the hosts run, as {@code ShapeBytes.ofTypes} writes them. Empty while the
+   * cluster's format is too old for that question. Fails if no host answers in time.
+   */
+  CompletableFuture<Optional<ByteString>> fields();
 
   /** Everything, on a node that is not an edge. */
   Reachability reachability();

@@ -1,5 +1,6 @@
 package io.tenure.admin;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.GroupClient;
@@ -7,6 +8,7 @@ import io.tenure.cluster.Layout;
 import io.tenure.telemetry.ObjectLog;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
+import io.tenure.wire.CodeReply;
 import io.tenure.wire.Jurisdiction;
 import io.tenure.wire.Leader;
 import io.tenure.wire.LogLines;
@@ -57,6 +59,7 @@ public final class Envoy implements ClusterControls, Receiver {
   private final ReachabilityProbe probe;
   private final StateReader stateReader;
   private final LogReader logReader;
+  private final FieldsPoll fieldsPoll;
   private final Supplier<Optional<String>> whyNoMap;
 
   /** For each status that is polling the nodes, their answers so far. The oldest is first. */
@@ -68,6 +71,7 @@ public final class Envoy implements ClusterControls, Receiver {
     this.groupClient = new GroupClient(context);
     this.stateReader = new StateReader(context, groupClient);
     this.logReader = new LogReader(context);
+    this.fieldsPoll = new FieldsPoll(context);
     this.probe = new ReachabilityProbe(context);
     if (context.self().getRolesList().contains(Role.EDGE)) {
       probe.start();
@@ -118,6 +122,13 @@ public final class Envoy implements ClusterControls, Receiver {
         () ->
             stateReader.findShard(
                 object, done, shard -> logReader.read(object, shard, after, done)));
+    return done;
+  }
+
+  @Override
+  public CompletableFuture<Optional<ByteString>> fields() {
+    var done = new CompletableFuture<Optional<ByteString>>();
+    askShards(done, () -> fieldsPoll.ask(done));
     return done;
   }
 
@@ -250,6 +261,7 @@ public final class Envoy implements ClusterControls, Receiver {
       }
       case LogWanted wanted -> context.outbox().send(from, ObjectLog.RECENT.answer(wanted));
       case LogLines lines -> logReader.heard(from.node(), lines);
+      case CodeReply reply -> fieldsPoll.heard(reply);
       case Answer answer -> groupClient.answered(answer);
       case Leader leader -> groupClient.heardOf(leader);
       default -> {}

@@ -65,6 +65,21 @@ public final class PieceFiles implements AutoCloseable {
     }
   }
 
+  /** Visits the rows as they were added. */
+  public void forEachRow(BackedUpObject.Visitor visitor) throws BackupException, IOException {
+    ByteString begun = ByteString.EMPTY;
+    for (int index = 0, count = finish(); index < count; index++) {
+      RestorePiece piece = read(index);
+      for (Entry row : piece.getRowsList()) {
+        begun = begun.concat(row.getValue());
+        if (!piece.getEndsWithinValue()) {
+          visitor.visit(row.toBuilder().setValue(begun).build());
+          begun = ByteString.EMPTY;
+        }
+      }
+    }
+  }
+
   /** Any thread may call this. */
   public RestorePiece read(int index) throws IOException {
     if (index < files.size()) {

@@ -165,6 +165,10 @@ class ChangesTest {
             tenure.fail(
                 "changes", "--once", "--after=" + later, "--cursor-file=" + cursor, urlOf(cluster)))
         .contains(later + " has not come yet");
+    assertThat(
+            tenure.fail(
+                "changes", "--once", "--type=Shelf", "--cursor-file=" + cursor, urlOf(cluster)))
+        .contains("no type 'Shelf'");
     assertThat(cursor).doesNotExist();
 
     Files.writeString(cursor, new States(last).cursor.replaceFirst("[0-9]", "8"));
@@ -308,7 +312,9 @@ class ChangesTest {
         .doesNotContain("first life");
     Path file =
         Files.writeString(
-            work.resolve("erased.jsonl"), purse("erased", 1).replace("purse", "shelf"));
+            work.resolve("erased.jsonl"),
+            """
+            {"object": "shelf/erased", "entries": [{"cell": "label", "value": "first"}]}""");
     assertThat(tenure.fail("import", file, urlOf(cluster))).contains("has been erased");
   }
 

@@ -20,13 +20,13 @@ import java.util.List;
 import java.util.UUID;
 
 /** Builds the repository's own TypeScript projects. */
-final class TypeScriptProjects {
+public final class TypeScriptProjects {
   static final String ZOO = "typescript/test/zoo";
 
   private TypeScriptProjects() {}
 
   /** Returns the path of the bundle. This also installs and builds tenure-objects. */
-  static String build(String project, String logFolder) {
+  public static String build(String project, String logFolder) {
     NodeJs.requireTool("Node with npm", "command -v npm");
     try (Program build =
         Program.start(

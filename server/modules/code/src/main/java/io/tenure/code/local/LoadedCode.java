@@ -10,8 +10,11 @@ import io.tenure.runtime.Application;
 import io.tenure.runtime.ApplicationDescription;
 import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.Environment;
+import io.tenure.runtime.FieldsOfTypes;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.loading.UnpackedLibraries;
+import io.tenure.runtime.shapes.Place.Language;
+import io.tenure.runtime.shapes.TypeFields;
 import io.tenure.wire.Bundle;
 import io.tenure.wire.CodeReply;
 import io.tenure.wire.Deployment;
@@ -120,6 +123,21 @@ public final class LoadedCode implements CodeLoader {
     return Bundles.isOwnJars(now.deployment().getBase())
         ? "%s (--app has %s)".formatted(text, digest)
         : text;
+  }
+
+  @Override
+  public CompletableFuture<List<TypeFields>> fields() {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          List<TypeFields> types = new ArrayList<>();
+          running().forEach(application -> types.addAll(FieldsOfTypes.in(application)));
+          if (types.stream().noneMatch(it -> it.type().equals(Yjs.TYPE))) {
+            types.add(
+                new TypeFields(Yjs.TYPE, Language.JAVA, List.of(), /* hasHiddenFields= */ true));
+          }
+          return types;
+        },
+        worker);
   }
 
   @Override

@@ -54,6 +54,8 @@ record RestoreRows(Turn turn) {
               "the object's stored record of a restore is damaged, so it takes no calls")
           .build();
 
+  private static final int ROWS_READ_AT_ONCE = 8;
+
   /** A stored row is missing or unreadable, so the object's state may be incomplete. */
   static final class Damaged extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -79,20 +81,24 @@ record RestoreRows(Turn turn) {
       ObjectType type) {
     Layout layout = tenancy.shared.context().layout();
     RestoreRequest request = parse(RestoreRequest.parser(), arguments).orElse(null);
-    if (request == null
-        || ((request.getNumber() != 0 || request.getOnlyCreates())
-            && !RestorePieces.isSound(request))) {
+    boolean bringsState = request != null && (request.getNumber() != 0 || request.getOnlyCreates());
+    if (request == null || (bringsState && !RestorePieces.isSound(request))) {
       return Replies.error(Status.BAD_REQUEST, "this is not a request of ./tenure restore");
-    } else if (request.getNumber() != 0 && request.getFormat() < layout.map().getFormat()) {
+    } else if (bringsState && request.getFormat() < layout.map().getFormat()) {
       return Replies.error(
           Status.BAD_REQUEST, "this command is older than the cluster. Use the nodes' release");
-    } else if ((request.getNumber() != 0 || request.getOnlyCreates())
-        && request.getErasures() < head().getErasures()) {
+    } else if (bringsState && wasErasedHere() && request.getErasures() < head().getErasures()) {
       return Replies.error(
           Status.BAD_REQUEST,
           "the object has been erased since then, so that state cannot come back");
+    } else if (isForeign(request, layout) && wasErasedHere()) {
+      return Replies.error(
+          Status.BAD_REQUEST,
+          "the object has been erased here, and another cluster's state may be from before that");
     } else if (request.getOnlyCreates() && type instanceof UnknownType) {
       return Replies.error(Status.UNKNOWN_TYPE, "there is no such type. Deploy its code first");
+    } else if (!bringsState && request.hasReadsFrom()) {
+      return replyWith(rowsFrom(request.getReadsFrom()));
     }
     if (request.getOnlyCreates() && request.getNumber() == 0) {
       return replyWith(create(request, objectExists.getAsBoolean(), type));
@@ -109,10 +115,9 @@ record RestoreRows(Turn turn) {
     if (request.getNumber() == head().getNumber() + 1) {
       discardUpload();
       put(
-          RestoreHead.newBuilder()
+          withErasuresOf(request, RestoreHead.newBuilder())
               .setNumber(request.getNumber())
               .setId(request.getId())
-              .setErasures(Math.max(head().getErasures(), request.getErasures()))
               .setPieces(request.getPieces())
               .setLastEvent(request.getLastEvent())
               .setReplacedAtEvent(head().getReplacedAtEvent())
@@ -128,7 +133,48 @@ record RestoreRows(Turn turn) {
     return request.getNumber() == 0 ? reportOf(head(), tenancy) : replyWith(head().toBuilder());
   }
 
-  /** It leaves no record, since a repeat is known by the rows themselves. */
+  private boolean wasErasedHere() {
+    return head().getErasures() > head().getImportedErasures();
+  }
+
+  private static boolean isForeign(RestoreRequest request, Layout layout) {
+    return !request.getCluster().isEmpty()
+        && !request.getCluster().equals(layout.map().getCluster());
+  }
+
+  /** The count must not start again, or the next erasure would not outrank this very state. */
+  private RestoreHead.Builder withErasuresOf(RestoreRequest request, RestoreHead.Builder next) {
+    RestoreHead head = head();
+    return next.setErasures(Math.max(head.getErasures(), request.getErasures()))
+        .setImportedErasures(
+            request.getOnlyCreates() && !wasErasedHere()
+                ? Math.max(head.getErasures(), request.getErasures())
+                : head.getImportedErasures());
+  }
+
+  /** About a piece of them. Any one may be large, so they are read a few at a time. */
+  private RestoreHead.Builder rowsFrom(ByteString first) {
+    RestoreHead.Builder answer = RestoreHead.newBuilder();
+    int bytes = 0;
+    for (ByteString from = first; !StateKeys.isLasting(from); ) {
+      var rows = turn.range(from, StateKeys.LASTING, ROWS_READ_AT_ONCE, /* downwards= */ false);
+      for (var row : rows) {
+        bytes += row.getKey().size() + row.getValue().size();
+        if (answer.getRowsCount() == RestorePieces.ROWS
+            || (bytes > RestorePieces.BYTES && answer.getRowsCount() > 0)) {
+          return answer;
+        }
+        answer.addRowsBuilder().setKey(row.getKey()).setValue(row.getValue());
+      }
+      from =
+          rows.size() < ROWS_READ_AT_ONCE
+              ? StateKeys.LASTING
+              : RestorePieces.keyAfter(rows.getLast().getKey());
+    }
+    return answer;
+  }
+
+  /** A restore in one commit. It needs no number, since a repeat is known by the rows. */
   private RestoreHead.Builder create(RestoreRequest request, boolean exists, ObjectType type) {
     Map<ByteString, ByteString> rows = new HashMap<>();
     request.getPiece().getRowsList().forEach(row -> rows.put(row.getKey(), row.getValue()));
@@ -141,12 +187,20 @@ record RestoreRows(Turn turn) {
       return RestoreHead.newBuilder().setMetState(true).setIsSameState(isSame);
     }
     // The deletion drops an instance that has seen the empty state, and has sockets reload.
-    deleteState(type, Math.max(turn.lastEvent(), request.getLastEvent()) + 1);
+    RestoreHead.Builder head = withErasuresOf(request, head().toBuilder());
+    deleteState(type, request.getLastEvent(), head);
+    put(head);
     request.getPiece().getRowsList().forEach(row -> turn.put(row.getKey(), row.getValue()));
     return RestoreHead.newBuilder();
   }
 
-  private void deleteState(ObjectType type, long skippedEvent) {
+  /**
+   * Every socket lacks the number that this skips, however late it comes back, and is told to
+   * reload. The new state's last event is ahead of the object's if it is from another history.
+   */
+  private void deleteState(ObjectType type, long lastEventOfNewState, RestoreHead.Builder head) {
+    long skippedEvent = Math.max(turn.lastEvent(), lastEventOfNewState) + 1;
+    head.setReplacedAtEvent(skippedEvent);
     if (turn.get(StateKeys.RAW_STREAMS) != null) {
       // Raw sockets cannot be told to reload, so the next owner closes them.
       RawSocketRows.voidStreams(turn);
@@ -234,10 +288,7 @@ record RestoreRows(Turn turn) {
         parse(RestorePiece.parser(), turn.get(RestorePieces.keyOf(index)))
             .orElseThrow(Damaged::new);
     if (index == 0) {
-      // Every socket lacks the skipped number, however late it comes back, and is told to reload.
-      // The backup is ahead of this cluster if that has been restored from an older one.
-      head.setReplacedAtEvent(Math.max(turn.lastEvent(), head.getLastEvent()) + 1);
-      deleteState(type, head.getReplacedAtEvent());
+      deleteState(type, head.getLastEvent(), head);
     }
     for (Entry row : piece.getRowsList()) {
       ByteString begun = piece.getContinuesValue() ? turn.get(row.getKey()) : null;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.tenure.admin.ClusterControls;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Lane;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * {@code POST /v1/admin/import}, which only the command uses. It makes one call for each object of
@@ -32,6 +34,20 @@ final class ImportRoute {
   ImportRoute(Lane edge, HttpConnection client) {
     this.edge = edge;
     this.client = client;
+  }
+
+  /** A GET, by which the command learns how the deployed types store their values. */
+  static CompletableFuture<EncodedResponse> describeTypes(ClusterControls cluster) {
+    Result tooEarly = Result.refusal(Code.REJECTED, "the cluster's upgrade is not over yet");
+    return cluster
+        .fields()
+        .thenApply(
+            fields ->
+                fields
+                    .map(it -> Responses.json(Map.of("types", it.toByteArray())))
+                    .orElseGet(() -> Responses.of(tooEarly)))
+        .exceptionally(
+            _ -> Responses.of(Result.refusal(Code.UNAVAILABLE, "no host answered in time")));
   }
 
   void serve(ByteString body) throws Refusal {

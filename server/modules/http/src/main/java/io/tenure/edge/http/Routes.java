@@ -175,9 +175,13 @@ final class Routes {
       return;
     }
     if (path.equals(ImportRoute.PATH)) {
-      allow(request, POST);
+      allow(request, POST, GET);
       access.requireFullAdmin(request);
-      new ImportRoute(edge(), client).serve(bodyOf(request));
+      if (request.method().equals(GET)) {
+        ImportRoute.describeTypes(cluster()).thenAcceptAsync(client::respond, loop);
+      } else {
+        new ImportRoute(edge(), client).serve(bodyOf(request));
+      }
       return;
     }
     if (BackupRoutes.has(path)) {

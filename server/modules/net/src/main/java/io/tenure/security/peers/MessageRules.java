@@ -154,7 +154,8 @@ public final class MessageRules {
     allow(Question.KindCase.LEFT_RESULTS, REPLICA);
 
     // Deploys. These only prompt a host to look. It runs no code without the deployer's signature.
-    allow(CodeRequest.class, EDGE);
+    allowIf(
+        CodeRequest.class, (sender, it) -> (asksOnlyForFields(it) ? ANY_NODE : EDGE).test(sender));
     allow(CodeReply.class, HOST);
     allow(Question.KindCase.READ_MARK, EDGE);
     allow(Question.KindCase.RAISE_MARK, HOST);
@@ -235,6 +236,12 @@ public final class MessageRules {
         offer.toBuilder().clearVersion().clearNode().build().getSerializedSize() > 0;
     return (!offer.hasNode() || sender.covers(offer.getNode()))
         && (!hasContent || REPLICA.test(sender));
+  }
+
+  /** Any node may serve the feed, which has to know the types. */
+  private static boolean asksOnlyForFields(CodeRequest request) {
+    return request.equals(
+        CodeRequest.newBuilder().setId(request.getId()).setAsksForFields(true).build());
   }
 
   private static boolean mayGetMap(NodeIdentity sender, boolean withIdSecret) {

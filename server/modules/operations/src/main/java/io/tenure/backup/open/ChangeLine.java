@@ -10,6 +10,7 @@ import io.tenure.wire.Change;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.KeyRange;
+import io.tenure.wire.ObjectNames;
 import io.tenure.wire.RestoreHead;
 import io.tenure.wire.StateKeys;
 import java.util.ArrayList;
@@ -20,7 +21,8 @@ final class ChangeLine {
   private ChangeLine() {}
 
   /** Adds nothing if the commit has changed only Tenure's own records. */
-  static void add(Change change, StringBuilder lines) {
+  static void add(Change change, Languages languages, StringBuilder lines) {
+    String type = ObjectNames.typeOf(change.getObject());
     Commit commit =
         Commit.parse(change.hasCommit() ? change.getCommit() : change.getScrubbed().getCommit());
     List<String> entries = new ArrayList<>();
@@ -38,7 +40,7 @@ final class ChangeLine {
       if (SqliteFile.hasRow(write.getKey())) {
         changesDatabase = true;
       } else if (!StateKeys.isLasting(write.getKey()) && !isCutShort) {
-        Entries.of(write, /* isExact= */ false).ifPresent(entries::add);
+        Entries.of(write, /* isExact= */ false, () -> languages.of(type)).ifPresent(entries::add);
       }
     }
     if (entries.isEmpty()

@@ -6,13 +6,15 @@ import io.tenure.runtime.fields.FieldRow;
 import io.tenure.runtime.fields.FieldRow.CellValue;
 import io.tenure.runtime.fields.FieldRow.LogEntry;
 import io.tenure.runtime.fields.FieldRow.MapEntry;
+import io.tenure.runtime.json.ShownValue;
+import io.tenure.runtime.shapes.Place.Language;
 import io.tenure.runtime.values.JsonText;
-import io.tenure.runtime.values.ValueJson;
 import io.tenure.wire.Entry;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Writes the rows of an object's state as the JSON objects that feeds and exports have. */
 final class Entries {
@@ -22,10 +24,11 @@ final class Entries {
    * Empty for a row that only keeps the books of a map or a log. It must not be a database's.
    *
    * @param isExact whether a value that JSON cannot hold exactly comes with its stored bytes
+   * @param language that of the object's type
    */
-  static Optional<String> of(Entry row, boolean isExact) {
+  static Optional<String> of(Entry row, boolean isExact, Supplier<Optional<Language>> language) {
     if (row.getKey().equals(AlarmTable.KEY)) {
-      return Optional.of(alarmsIn(row));
+      return Optional.of(alarmsIn(row.getValue()));
     }
     FieldRow field = FieldRow.of(row.getKey()).orElse(null);
     var json = new StringBuilder("{");
@@ -43,19 +46,24 @@ final class Entries {
     if (!row.hasValue()) {
       return Optional.of(json.append(",\"deleted\":true}").toString());
     }
-    Optional<String> value = field == null ? Optional.empty() : ValueJson.of(row.getValue());
-    value.ifPresent(it -> json.append(",\"value\":").append(it));
-    if (value.isEmpty() || (isExact && !ValueJson.isText(row.getValue()))) {
+    Optional<ShownValue> value =
+        field == null ? Optional.empty() : ShownValue.of(row.getValue(), language);
+    value.ifPresent(
+        it -> {
+          json.append(",\"value\":").append(it.json());
+          it.version().ifPresent(version -> json.append(",\"version\":").append(version));
+        });
+    if (value.isEmpty() || (isExact && !value.get().isExact())) {
       stored(row.getValue(), json.append(','));
     }
     return Optional.of(json.append('}').toString());
   }
 
-  private static String alarmsIn(Entry row) {
+  static String alarmsIn(ByteString table) {
     var json = new StringBuilder("{\"alarms\":[");
     String comma = "";
     for (AlarmTable.Entry alarm :
-        AlarmTable.decode(row.getValue()).without(AlarmTable.SWEEP).dueAt(Long.MAX_VALUE)) {
+        AlarmTable.decode(table).without(AlarmTable.SWEEP).dueAt(Long.MAX_VALUE)) {
       member("name", alarm.name(), json.append(comma).append('{')).append(',');
       member("at", Instant.ofEpochMilli(alarm.setForMillis()).toString(), json).append('}');
       comma = ",";

@@ -113,7 +113,8 @@ public final class ExportCommand implements Callable<Integer> {
           Files.createDirectories(folder), PosixFilePermissions.fromString("rwx------"));
     }
     long objects;
-    try (var lines = new ObjectLines(Files.createDirectories(folder))) {
+    try (var lines =
+        new ObjectLines(Files.createDirectories(folder), types, states.manifest().cluster())) {
       states.forEachObject(
           some -> {
             for (String object : some) {

@@ -3,6 +3,7 @@ package io.tenure.backup.open;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
+import com.google.protobuf.ByteString;
 import io.tenure.backup.BackupException;
 import io.tenure.backup.Selection;
 import io.tenure.backup.archive.Archive;
@@ -10,8 +11,11 @@ import io.tenure.backup.archive.ArchiveSettings;
 import io.tenure.backup.archive.ChangeReader;
 import io.tenure.backup.archive.Place;
 import io.tenure.backup.archive.Times;
+import io.tenure.runtime.shapes.Place.Language;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +70,7 @@ public final class Feed {
 
   private final ArchiveSettings settings;
   private final Supplier<String> cluster;
+  private final RunningTypes types;
   private final Semaphore room = new Semaphore(MOST_AT_ONCE);
 
   /** By the request that would go on with them. They spare reading the same files again. */
@@ -76,8 +81,15 @@ public final class Feed {
           .scheduler(Scheduler.systemScheduler())
           .build();
 
-  /** The cluster's id is empty until the node knows it. */
-  public Feed(ArchiveSettings settings, Supplier<String> cluster) {
+  /**
+   * @param cluster its id, which is empty until the node knows it
+   * @param fields as {@code ClusterControls.fields}
+   */
+  public Feed(
+      ArchiveSettings settings,
+      Supplier<String> cluster,
+      Supplier<CompletableFuture<Optional<ByteString>>> fields) {
+    this.types = new RunningTypes(fields);
     this.settings = settings;
     this.cluster = cluster;
   }
@@ -134,6 +146,8 @@ public final class Feed {
       return pageOf(reader, request, id);
     } catch (WrongRequest e) {
       return new Outcome.Mistake(e.getMessage());
+    } catch (RunningTypes.Unknown e) {
+      return new Outcome.TryAgain(e.getMessage());
     } catch (BackupException e) {
       return new Outcome.Lost(e.getMessage() + ". Begin again with an export");
     } catch (IOException | InterruptedException | RuntimeException e) {
@@ -168,18 +182,24 @@ public final class Feed {
 
   /** It ends as soon as it has any line. */
   private Outcome pageOf(ChangeReader reader, Request request, String id)
-      throws BackupException, IOException, InterruptedException {
+      throws WrongRequest, BackupException, IOException, InterruptedException {
+    Map<String, Optional<Language>> asked = new HashMap<>();
+    Languages languages = type -> asked.computeIfAbsent(type, types::of);
     long deadlineNanos = System.nanoTime() + LONGEST_WAIT.toNanos();
     long start = reader.position();
     var lines = new StringBuilder();
     while (lines.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
       long before = reader.position();
-      reader.next(PAGE_BYTES).forEach(change -> ChangeLine.add(change, lines));
+      reader.next(PAGE_BYTES).forEach(change -> ChangeLine.add(change, languages, lines));
       if (reader.position() == before && before > start) {
         break;
       } else if (reader.position() == before) {
         Thread.sleep(POLL);
       }
+    }
+    // Its cursor would pass over the changes of the type that was meant.
+    if (lines.isEmpty() && request.type().filter(types::lack).isPresent()) {
+      throw new WrongRequest("the cluster runs no type '%s'".formatted(request.type().get()));
     }
     String cursor = new Cursor(id, reader.position()).toString();
     Entries.member("cursor", cursor, lines.append('{')).append(',');

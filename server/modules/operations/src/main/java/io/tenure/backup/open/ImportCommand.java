@@ -1,5 +1,7 @@
 package io.tenure.backup.open;
 
+import io.tenure.admin.RestoreClient;
+import io.tenure.backup.BackupException;
 import io.tenure.backup.ClusterOptions;
 import io.tenure.backup.DueAlarms;
 import io.tenure.backup.Scratch;
@@ -15,6 +17,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The command line of {@code ./tenure import}. */
@@ -28,6 +31,8 @@ import tools.jackson.databind.json.JsonMapper;
     footer =
         "Exits with 1 unless every object of the file is there, with the state that the file gives.")
 public final class ImportCommand implements Callable<Integer> {
+  private record Summary(String cluster, long objects) {}
+
   @Parameters(paramLabel = "PATH", description = "An export's folder, or a file of such lines.")
   private Path path;
 
@@ -52,6 +57,14 @@ public final class ImportCommand implements Callable<Integer> {
       description = "Objects whose home is OLD get NEW.")
   private Map<String, String> regions = new LinkedHashMap<>();
 
+  // Takes values that no declared field would read. Off because such a name is mostly a slip, and
+  // its object then reads as empty. Give it for a Java field whose name is computed. See
+  // journal/values-as-json.md.
+  @Option(
+      names = "--keep-unknown-fields",
+      description = "Takes cells, maps and logs that the deployed code does not declare.")
+  private boolean keepsUnknownFields;
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -67,43 +80,64 @@ public final class ImportCommand implements Callable<Integer> {
       return fail(
           "%s holds no complete export: it has no %s".formatted(path, ExportCommand.SUMMARY));
     }
-    try (var scratch = new Scratch();
-        var lines =
-            new LineReader(
-                isFolder ? path.resolve(ExportCommand.OBJECTS) : path,
-                firstLine,
-                dueAlarms,
-                regions,
-                scratch)) {
-      var importer =
-          new Importer(
-              clusterOptions.connectToEdges(), clusterOptions.patience(), System.out::println);
-      long exported = isFolder ? objectsInExport() : 0;
-      Optional<String> trouble = importer.load(lines);
-      if (trouble.isEmpty() && lines.objects() < exported) {
-        return fail(
-            ("%s has only %d of the %d objects that %s counts. Copy it again, or give that file"
-                    + " in place of the folder if you have removed lines")
-                .formatted(
-                    ExportCommand.OBJECTS, lines.objects(), exported, ExportCommand.SUMMARY));
-      }
-      return trouble.map(ImportCommand::fail).orElse(0);
+    try (var scratch = new Scratch()) {
+      return load(isFolder, scratch).map(ImportCommand::fail).orElse(0);
+    } catch (BackupException e) {
+      return fail(e.getMessage());
     } catch (IOException e) {
       return fail("cannot read %s: %s".formatted(path, e));
     }
   }
 
-  private long objectsInExport() throws IOException {
-    byte[] summary = Files.readAllBytes(path.resolve(ExportCommand.SUMMARY));
+  /** Returns what has gone wrong, if anything has. */
+  private Optional<String> load(boolean isFolder, Scratch scratch)
+      throws BackupException, IOException, InterruptedException {
+    Summary summary = isFolder ? summaryOfExport() : new Summary("", 0);
+    RestoreClient cluster = clusterOptions.connectToEdges();
+    var types = new TargetTypes(TargetTypes.runningIn(cluster), keepsUnknownFields);
+    var terms = new LineReader.Terms(types, dueAlarms, regions, summary.cluster());
+    Path file = isFolder ? path.resolve(ExportCommand.OBJECTS) : path;
+    try (var lines = new LineReader(file, firstLine, terms, scratch)) {
+      Optional<String> trouble =
+          new Importer(cluster, clusterOptions.patience(), scratch, System.out::println)
+              .load(lines);
+      if (!types.unknownFields().isEmpty()) {
+        System.out.println(
+            printable(
+                "The deployed code does not declare, and so may not read: "
+                    + types.unknownFields()));
+      }
+      if (trouble.isPresent() || lines.objects() >= summary.objects()) {
+        return trouble;
+      }
+      return Optional.of(
+          ("%s has only %d of the %d objects that %s counts. Copy it again, or give that file in"
+                  + " place of the folder if you have removed lines")
+              .formatted(
+                  ExportCommand.OBJECTS,
+                  lines.objects(),
+                  summary.objects(),
+                  ExportCommand.SUMMARY));
+    }
+  }
+
+  private Summary summaryOfExport() throws IOException {
+    byte[] text = Files.readAllBytes(path.resolve(ExportCommand.SUMMARY));
     try {
-      return JsonMapper.shared().readTree(summary).required("objects").asLong();
+      JsonNode summary = JsonMapper.shared().readTree(text);
+      return new Summary(
+          summary.path("cluster").asString(""), summary.required("objects").asLong());
     } catch (JacksonException e) {
       throw new IOException(ExportCommand.SUMMARY + " does not count the objects", e);
     }
   }
 
+  private static String printable(String text) {
+    return text.replaceAll("\\p{Cc}", "?");
+  }
+
   private static int fail(String why) {
-    System.err.println("tenure import: " + why.replaceAll("\\p{Cc}", "?"));
+    System.err.println("tenure import: " + printable(why));
     return 1;
   }
 }

@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.google.protobuf.ByteString;
 import io.tenure.backup.DueAlarms;
 import io.tenure.backup.PieceFiles;
-import io.tenure.backup.open.LineReader.Members;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.runtime.fields.FieldRow.CellValue;
@@ -14,8 +13,9 @@ import io.tenure.runtime.fields.FieldRow.LogEntry;
 import io.tenure.runtime.fields.FieldRow.LogHead;
 import io.tenure.runtime.fields.FieldRow.MapEntry;
 import io.tenure.runtime.fields.FieldRow.MapHead;
+import io.tenure.runtime.json.ImportedField;
+import io.tenure.runtime.shapes.Place.Kind;
 import io.tenure.runtime.sql.SqliteFile;
-import io.tenure.runtime.values.ValueJson;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.StateKeys;
@@ -30,8 +30,10 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -41,38 +43,51 @@ import tools.jackson.databind.json.JsonMapper;
  * {@link IllegalArgumentException} that says what is wrong with an entry.
  */
 final class ImportedState {
+  /** Who has written a line, if its members do not deceive. */
+  enum Origin {
+    EXPORT,
+    EXPORT_WITHOUT_VERSIONS,
+    OTHER
+  }
+
   /** A log has the entries [first, size). */
   private record Extent(long first, long size) {}
 
   private final PieceFiles pieces;
   private final Path folder;
-  private final DueAlarms dueAlarms;
+  private final LineReader.Terms terms;
+  private final String type;
+  private final Origin origin;
   private final Set<String> maps = new LinkedHashSet<>();
   private final Map<String, Extent> logs = new LinkedHashMap<>();
-  private final Map<String, String> kindsByField = new HashMap<>();
+  private final Map<String, Kind> kindsByField = new HashMap<>();
   private final Set<Long> keyHashes = new HashSet<>();
   private long hash;
   private boolean hasDatabase;
 
-  ImportedState(PieceFiles pieces, Path folder, DueAlarms dueAlarms) {
+  ImportedState(
+      PieceFiles pieces, Path folder, LineReader.Terms terms, String type, Origin origin) {
     this.pieces = pieces;
     this.folder = folder;
-    this.dueAlarms = dueAlarms;
+    this.terms = terms;
+    this.type = type;
+    this.origin = origin;
   }
 
   void add(Members entry) throws IOException {
     if (entry.has("cell")) {
-      entry.allowOnly("cell", "value", "stored");
-      put(new CellValue(fieldOf(entry, "cell")).storedKey(), valueOf(entry));
+      entry.allowOnly("cell", "value", "version", "stored");
+      String cell = fieldOf(entry, Kind.CELL);
+      put(new CellValue(cell).storedKey(), valueOf(entry, cell));
     } else if (entry.has("map")) {
-      entry.allowOnly("map", "key", "value", "stored");
-      String map = fieldOf(entry, "map");
+      entry.allowOnly("map", "key", "value", "version", "stored");
+      String map = fieldOf(entry, Kind.MAP);
       maps.add(map);
       if (entry.json().size() > 1) {
-        put(new MapEntry(map, entry.text("key")).storedKey(), valueOf(entry));
+        put(new MapEntry(map, entry.text("key")).storedKey(), valueOf(entry, map));
       }
     } else if (entry.has("log")) {
-      addToLog(fieldOf(entry, "log"), entry);
+      addToLog(fieldOf(entry, Kind.LOG), entry);
     } else if (entry.has("alarms")) {
       entry.allowOnly("alarms");
       addAlarms(JsonMapper.shared().readTree(entry.json().get("alarms")));
@@ -86,25 +101,53 @@ final class ImportedState {
     }
   }
 
-  private String fieldOf(Members entry, String kind) {
-    String field = entry.text(kind);
+  private String fieldOf(Members entry, Kind kind) {
+    String field = entry.text(kind.name().toLowerCase(Locale.ROOT));
     require(
-        kindsByField.computeIfAbsent(field, _ -> kind).equals(kind),
+        kindsByField.computeIfAbsent(field, _ -> kind) == kind,
         "two kinds of field have the same name");
+    var _ = target(field);
     return field;
   }
 
-  private static ByteString valueOf(Members entry) {
-    String json = entry.json().get("value");
-    require(json != null || entry.has("stored"), "an entry lacks its 'value'");
-    ByteString value = entry.has("stored") ? entry.bytes("stored") : ByteString.copyFromUtf8(json);
+  private ImportedField target(String field) {
+    return terms.types().fieldOf(type, kindsByField.get(field), field, origin != Origin.OTHER);
+  }
+
+  private ByteString valueOf(Members entry, String field) {
+    try {
+      ByteString value = place(entry, target(field));
+      require(
+          !value.isEmpty() && value.size() <= Limits.VALUE_BYTES,
+          "it is empty, or larger than 2 MiB");
+      return value;
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "the %s cannot take a value: %s"
+              .formatted(TargetTypes.titleOf(kindsByField.get(field), field), e.getMessage()),
+          e);
+    }
+  }
+
+  private ByteString place(Members entry, ImportedField field) {
+    Optional<String> json = Optional.ofNullable(entry.json().get("value"));
     require(
-        !value.isEmpty() && value.size() <= Limits.VALUE_BYTES,
-        "a value is empty, or larger than 2 MiB");
-    require(
-        json == null || !entry.has("stored") || ValueJson.of(value).equals(Optional.of(json)),
-        "an entry's 'value' is not what its 'stored' holds. Remove the one that is not to count");
-    return value;
+        entry.json().getOrDefault("version", "1").matches("[1-9][0-9]{0,6}"),
+        "'version' must be a whole number from 1 up");
+    OptionalInt version =
+        entry.has("version") ? OptionalInt.of((int) entry.count("version")) : OptionalInt.empty();
+    if (entry.has("stored")) {
+      ByteString stored = entry.bytes("stored");
+      field.requireAgreement(stored, json, version);
+      return stored;
+    }
+    require(json.isPresent(), "its entry lacks a 'value'");
+    if (version.isPresent()) {
+      return field.of(json.get(), version.getAsInt());
+    }
+    return origin == Origin.EXPORT_WITHOUT_VERSIONS
+        ? field.ofStoredText(json.get())
+        : field.of(json.get());
   }
 
   private void addToLog(String log, Members entry) throws IOException {
@@ -115,12 +158,12 @@ final class ImportedState {
       logs.put(log, new Extent(entry.count("size"), entry.count("size")));
       return;
     }
-    entry.allowOnly("log", "index", "value", "stored");
+    entry.allowOnly("log", "index", "value", "version", "stored");
     long next = before == null ? 0 : before.size();
     long index = entry.has("index") ? entry.count("index") : next;
     require(before == null || index == next, "a log's entries must come in order, without a gap");
     logs.put(log, new Extent(before == null ? index : before.first(), index + 1));
-    put(new LogEntry(log, index).storedKey(), valueOf(entry));
+    put(new LogEntry(log, index).storedKey(), valueOf(entry, log));
   }
 
   private void addAlarms(JsonNode list) throws IOException {
@@ -139,9 +182,9 @@ final class ImportedState {
       }
       boolean isDue = time.isBefore(Instant.now());
       require(
-          !isDue || dueAlarms != null,
+          !isDue || terms.dueAlarms() != null,
           "it has an alarm whose time has passed. Give --due-alarms=ring or --due-alarms=drop");
-      if (!isDue || dueAlarms == DueAlarms.RING) {
+      if (!isDue || terms.dueAlarms() == DueAlarms.RING) {
         alarms = alarms.with(alarm.get("name").asString(), time);
       }
     }

@@ -2,17 +2,20 @@ package io.tenure.backup.open;
 
 import static java.util.Comparator.comparingLong;
 
+import com.google.protobuf.ByteString;
 import io.tenure.admin.RestoreClient;
+import io.tenure.backup.BackedUpObject;
 import io.tenure.backup.BackupException;
 import io.tenure.backup.PieceFiles;
 import io.tenure.backup.Pipeline;
+import io.tenure.backup.Scratch;
 import io.tenure.backup.StateUpload;
 import io.tenure.backup.open.LineReader.BadLine;
 import io.tenure.backup.open.LineReader.Line;
+import io.tenure.wire.Entry;
 import io.tenure.wire.Formats;
 import io.tenure.wire.ImportBatch;
 import io.tenure.wire.RestoreHead;
-import io.tenure.wire.RestoreHead.Stage;
 import io.tenure.wire.RestorePieces;
 import io.tenure.wire.RestoreRequest;
 import java.io.IOException;
@@ -57,6 +60,7 @@ final class Importer {
 
   private final RestoreClient cluster;
   private final Duration patience;
+  private final Scratch scratch;
   private final Consumer<String> progress;
   private final Map<Fate, Long> counts = new EnumMap<>(Fate.class);
   private final long startNanos = System.nanoTime();
@@ -71,7 +75,8 @@ final class Importer {
   /** The first, or null. */
   private BadLine refusal;
 
-  Importer(RestoreClient cluster, Duration patience, Consumer<String> progress) {
+  Importer(RestoreClient cluster, Duration patience, Scratch scratch, Consumer<String> progress) {
+    this.scratch = scratch;
     this.cluster = cluster;
     this.patience = patience;
     this.progress = progress;
@@ -168,19 +173,24 @@ final class Importer {
 
   /** For a large object, the item only gives the name its home. */
   private static ImportBatch.Item itemOf(Line line) throws IOException {
-    RestoreRequest.Builder request = RestoreRequest.newBuilder();
-    if (line.pieces().finish() == 1) {
-      request.setFormat(Formats.NEWEST).setOnlyCreates(true).setPieces(1);
-      request
-          .setLastEvent(line.lastEvent())
-          .setErasures(line.erasures())
-          .setPiece(line.pieces().read(0));
-    }
+    RestoreRequest.Builder request =
+        line.pieces().finish() > 1
+            ? RestoreRequest.newBuilder()
+            : requestFor(line).setPieces(1).setPiece(line.pieces().read(0));
     return ImportBatch.Item.newBuilder()
         .setObject(line.object())
         .setHome(line.home())
         .setRequest(request.build().toByteString())
         .build();
+  }
+
+  private static RestoreRequest.Builder requestFor(Line line) {
+    return RestoreRequest.newBuilder()
+        .setFormat(Formats.NEWEST)
+        .setOnlyCreates(true)
+        .setLastEvent(line.lastEvent())
+        .setErasures(line.erasures())
+        .setCluster(line.erasures() > 0 ? line.cluster() : "");
   }
 
   /** The results are in the order of the lines. */
@@ -239,28 +249,39 @@ final class Importer {
             line, Fate.REFUSED, answer.path("detail").asString("the edge has not answered for it"));
       }
       RestoreHead head = RestoreHead.parseFrom(answer.get("head").binaryValue());
-      if (pieces.finish() == 1) {
-        return new Result(
-            line,
-            !head.getMetState() ? Fate.CREATED : head.getIsSameState() ? Fate.SAME : Fate.DIFFERS,
-            "");
+      if (pieces.finish() == 1 ? !head.getMetState() : tryToUpload(line)) {
+        return new Result(line, Fate.CREATED, "");
       }
-      RestoreClient target = cluster.forObject(line.object());
-      RestoreHead before = StateUpload.awaitEndOfCopying(target);
-      RestoreRequest.Builder request =
-          RestoreRequest.newBuilder()
-              .setNumber(before.getNumber() + 1)
-              .setId(line.hash())
-              .setErasures(line.erasures())
-              .setLastEvent(line.lastEvent())
-              .setOnlyCreates(true);
-      boolean wasImported = before.getId() == line.hash() && before.getStage() == Stage.DONE;
       return new Result(
-          line,
-          new StateUpload(target, pieces).tryToRun(request, () -> {})
-              ? Fate.CREATED
-              : wasImported ? Fate.SAME : Fate.DIFFERS,
-          "");
+          line, head.getIsSameState() || hasStateOf(line) ? Fate.SAME : Fate.DIFFERS, "");
     }
+  }
+
+  /** Returns false if the object exists. */
+  private boolean tryToUpload(Line line) throws BackupException, IOException, InterruptedException {
+    RestoreClient target = cluster.forObject(line.object());
+    long number = StateUpload.awaitEndOfCopying(target).getNumber() + 1;
+    return new StateUpload(target, line.pieces())
+        .tryToRun(requestFor(line).setNumber(number).setId(line.hash()), () -> {});
+  }
+
+  /** Rows that differ may still be the same state, so this reads the whole object. */
+  private boolean hasStateOf(Line line) throws BackupException, IOException, InterruptedException {
+    RestoreClient target = cluster.forObject(line.object());
+    return StateDigest.of(line.pieces()::forEachRow, scratch)
+        .equals(StateDigest.of(visitor -> forEachRowOf(target, visitor), scratch));
+  }
+
+  private static void forEachRowOf(RestoreClient object, BackedUpObject.Visitor visitor)
+      throws BackupException, IOException, InterruptedException {
+    RestoreRequest.Builder request = RestoreRequest.newBuilder().setReadsFrom(ByteString.EMPTY);
+    List<Entry> rows;
+    do {
+      rows = StateUpload.ask(object, request.build()).getRowsList();
+      for (Entry row : rows) {
+        visitor.visit(row);
+        request.setReadsFrom(RestorePieces.keyAfter(row.getKey()));
+      }
+    } while (!rows.isEmpty());
   }
 }

@@ -2,20 +2,19 @@ package io.tenure.backup.open;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.ByteString;
 import io.tenure.backup.DueAlarms;
 import io.tenure.backup.PieceFiles;
 import io.tenure.backup.Scratch;
-import io.tenure.runtime.Limits;
+import io.tenure.backup.open.ImportedState.Origin;
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.values.JsonText;
+import io.tenure.wire.ObjectNames;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -23,7 +22,6 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Reads the objects of an import, one at a time. It keeps their values in files. */
 final class LineReader implements AutoCloseable {
@@ -31,6 +29,7 @@ final class LineReader implements AutoCloseable {
    * One object. Whoever gets it closes its pieces.
    *
    * @param home empty if the line names none
+   * @param cluster the one that has counted its erasures, or empty if that is not known
    * @param hash of its rows
    */
   record Line(
@@ -39,8 +38,18 @@ final class LineReader implements AutoCloseable {
       String home,
       long lastEvent,
       long erasures,
+      String cluster,
       PieceFiles pieces,
       long hash) {}
+
+  /**
+   * What holds for all lines.
+   *
+   * @param dueAlarms null if the operator has not said
+   * @param cluster the one that the export is of, or empty
+   */
+  record Terms(
+      TargetTypes types, DueAlarms dueAlarms, Map<String, String> regions, String cluster) {}
 
   /** Its message is for the operator. */
   static final class BadLine extends Exception {
@@ -57,20 +66,15 @@ final class LineReader implements AutoCloseable {
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
 
   private final Path folder;
-  private final DueAlarms dueAlarms;
-  private final Map<String, String> regions;
+  private final Terms terms;
   private final Scratch scratch;
   private final long skippedLines;
   private final JsonParser in;
   private long objects;
 
-  /** The alarms' fate is null if the operator has not said. */
-  LineReader(
-      Path file, long firstLine, DueAlarms dueAlarms, Map<String, String> regions, Scratch scratch)
-      throws IOException {
+  LineReader(Path file, long firstLine, Terms terms, Scratch scratch) throws IOException {
     this.folder = file.toAbsolutePath().getParent();
-    this.dueAlarms = dueAlarms;
-    this.regions = regions;
+    this.terms = terms;
     this.scratch = scratch;
     this.skippedLines = firstLine - 1;
     InputStream bytes = new BufferedInputStream(Files.newInputStream(file));
@@ -115,99 +119,61 @@ final class LineReader implements AutoCloseable {
 
   private Line read(long number, PieceFiles pieces) throws IOException {
     require(in.currentToken() == JsonToken.START_OBJECT, "it is not a JSON object");
-    var state = new ImportedState(pieces, folder, dueAlarms);
-    Map<String, String> members = new HashMap<>();
-    boolean hasEntries = false;
+    try (var entries = new EntrySpool(scratch)) {
+      Members line = readMembers(entries);
+      line.allowOnly("object", "home", "sequence", "lastEvent", "erasures", "cluster", "format");
+      require(!entries.isEmpty(), "it has no 'entries'");
+      String home = line.has("home") ? line.text("home") : "";
+      String object = line.text("object");
+      require(
+          object.matches("(?s)[^/.][^/]*/.+") && UTF_8.newEncoder().canEncode(object),
+          "'object' is not TYPE/NAME");
+      var state =
+          new ImportedState(pieces, folder, terms, ObjectNames.typeOf(object), originOf(line));
+      entries.forEach(state::add);
+      return new Line(
+          number,
+          object,
+          terms.regions().getOrDefault(home, home),
+          line.has("lastEvent") ? line.count("lastEvent") : 0,
+          line.has("erasures") ? line.count("erasures") : 0,
+          line.has("cluster") ? line.text("cluster") : terms.cluster(),
+          pieces,
+          state.finish());
+    }
+  }
+
+  private Members readMembers(EntrySpool entries) throws IOException {
+    var line = new Members(new HashMap<>());
     for (String name = in.nextName(); name != null; name = in.nextName()) {
       in.nextToken();
       if (name.equals("entries")) {
         require(in.currentToken() == JsonToken.START_ARRAY, "'entries' is not a list");
         while (in.nextToken() != JsonToken.END_ARRAY) {
-          state.add(readEntry());
-          hasEntries = true;
+          entries.add(Members.ofEntryAt(in));
         }
       } else {
-        readMember(name, members);
+        line.add(name, in);
       }
     }
-    var line = new Members(members);
-    line.allowOnly("object", "home", "sequence", "lastEvent", "erasures");
-    require(hasEntries, "it has no 'entries'");
-    String home = line.has("home") ? line.text("home") : "";
-    String object = line.text("object");
-    require(
-        object.matches("(?s)[^/.][^/]*/.+") && UTF_8.newEncoder().canEncode(object),
-        "'object' is not TYPE/NAME");
-    long lastEvent = line.has("lastEvent") ? line.count("lastEvent") : 0;
-    return new Line(
-        number,
-        object,
-        regions.getOrDefault(home, home),
-        lastEvent,
-        line.has("erasures") ? line.count("erasures") : 0,
-        pieces,
-        state.finish());
+    return line;
   }
 
-  private void readMember(String name, Map<String, String> members) {
-    require(
-        members.put(name, JsonText.ofValueAt(in)) == null,
-        "it has the member '" + Limits.shorten(name) + "' twice");
-  }
-
-  private Members readEntry() {
-    require(in.currentToken() == JsonToken.START_OBJECT, "an entry is not a JSON object");
-    Map<String, String> members = new HashMap<>();
-    for (String name = in.nextName(); name != null; name = in.nextName()) {
-      in.nextToken();
-      readMember(name, members);
+  private static Origin originOf(Members line) {
+    if (line.has("format")) {
+      require(
+          line.count("format") == ObjectLines.FORMAT,
+          "its 'format' needs another release's command");
+      return Origin.EXPORT;
     }
-    return new Members(members);
+    return line.has("sequence") && line.has("lastEvent")
+        ? Origin.EXPORT_WITHOUT_VERSIONS
+        : Origin.OTHER;
   }
 
   static void require(boolean holds, String otherwise) {
     if (!holds) {
       throw new IllegalArgumentException(otherwise);
-    }
-  }
-
-  /** Those of a JSON object, each as its JSON. Its methods throw for what is not as asked. */
-  record Members(Map<String, String> json) {
-    boolean has(String name) {
-      return json.containsKey(name);
-    }
-
-    /** A misspelt member must not drop data without a word. */
-    void allowOnly(String... names) {
-      for (String name : json.keySet()) {
-        require(
-            Arrays.asList(names).contains(name),
-            "it has no place for the member '" + Limits.shorten(name) + "'");
-      }
-    }
-
-    String text(String name) {
-      String value = json.getOrDefault(name, "");
-      require(value.startsWith("\""), "'" + name + "' must be a string");
-      return value.indexOf('\\') < 0
-          ? value.substring(1, value.length() - 1)
-          : JsonMapper.shared().readValue(value, String.class);
-    }
-
-    long count(String name) {
-      require(
-          json.getOrDefault(name, "").matches("[0-9]{1,15}"),
-          "'" + name + "' must be a whole number, and not negative");
-      return Long.parseLong(json.get(name));
-    }
-
-    ByteString bytes(String name) {
-      String text = text(name);
-      try {
-        return ByteString.copyFrom(Base64.getDecoder().decode(text));
-      } catch (IllegalArgumentException _) {
-        throw new IllegalArgumentException("'" + name + "' must be base64");
-      }
     }
   }
 

@@ -7,6 +7,7 @@ import io.tenure.runtime.fields.FieldRow.LogHead;
 import io.tenure.runtime.fields.FieldRow.MapHead;
 import io.tenure.runtime.sql.SqliteFile;
 import io.tenure.wire.Entry;
+import io.tenure.wire.ObjectNames;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -17,14 +18,21 @@ import java.util.Optional;
 
 /** Writes an export's objects. However large one is, it takes little memory. */
 final class ObjectLines implements AutoCloseable {
+  /** That of the lines. Those of the first name none, and their values no versions. */
+  static final int FORMAT = 2;
+
   private static final String DATABASES = "databases";
 
   private final Path folder;
+  private final Languages languages;
+  private final String cluster;
   private final Writer out;
   private long count;
   private long databases;
 
-  ObjectLines(Path folder) throws IOException {
+  ObjectLines(Path folder, Languages languages, String cluster) throws IOException {
+    this.languages = languages;
+    this.cluster = cluster;
     this.folder = folder;
     this.out = Files.newBufferedWriter(folder.resolve(ExportCommand.OBJECTS));
   }
@@ -81,7 +89,8 @@ final class ObjectLines implements AutoCloseable {
         case FieldRow.LogEntry entry -> empty.remove(new LogHead(entry.field()));
         case null, default -> {}
       }
-      Optional<String> entry = Entries.of(row, /* isExact= */ true);
+      Optional<String> entry =
+          Entries.of(row, /* isExact= */ true, () -> languages.of(ObjectNames.typeOf(name)));
       if (entry.isPresent()) {
         write(entry.get());
       }
@@ -97,7 +106,11 @@ final class ObjectLines implements AutoCloseable {
         StringBuilder start = Entries.member("object", name, new StringBuilder("{")).append(',');
         Entries.member("home", object.region(), start);
         start.append(",\"sequence\":").append(object.lease().getSequence());
-        start.append(object.erasures() > 0 ? ",\"erasures\":" + object.erasures() : "");
+        if (object.erasures() > 0) {
+          start.append(",\"erasures\":").append(object.erasures()).append(',');
+          Entries.member("cluster", cluster, start);
+        }
+        start.append(",\"format\":").append(FORMAT);
         out.append(
             start.append(",\"lastEvent\":").append(object.lastEvent()).append(",\"entries\":["));
       }

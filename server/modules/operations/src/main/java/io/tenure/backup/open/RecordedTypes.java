@@ -11,10 +11,11 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** The types of which a backup's registry has a record. A jurisdiction's place has no registry. */
-final class RecordedTypes {
+final class RecordedTypes implements Languages {
   private final Map<String, Set<Language>> languages = new HashMap<>();
 
   RecordedTypes(StateTable states) throws BackupException, IOException {
@@ -33,6 +34,13 @@ final class RecordedTypes {
 
   private void add(String type, Language language) {
     languages.computeIfAbsent(type, _ -> new HashSet<>()).add(language);
+  }
+
+  @Override
+  public Optional<Language> of(String type) {
+    return Optional.ofNullable(languages.get(type))
+        .filter(it -> it.size() == 1)
+        .map(it -> it.iterator().next());
   }
 
   boolean has(String type) {

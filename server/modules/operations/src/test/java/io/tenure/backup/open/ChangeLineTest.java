@@ -8,6 +8,7 @@ import io.tenure.wire.Change;
 import io.tenure.wire.Commit;
 import io.tenure.wire.RestoreHead;
 import io.tenure.wire.StateKeys;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class ChangeLineTest {
@@ -30,7 +31,9 @@ class ChangeLineTest {
             .build();
     var line = new StringBuilder();
     ChangeLine.add(
-        Change.newBuilder().setObject("t/a").setCommit(commit.toByteString()).build(), line);
+        Change.newBuilder().setObject("t/a").setCommit(commit.toByteString()).build(),
+        _ -> Optional.empty(),
+        line);
     return line.toString();
   }
 }

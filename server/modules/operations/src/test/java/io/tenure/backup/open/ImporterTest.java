@@ -7,7 +7,6 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.tenure.admin.AdminCredentials;
 import io.tenure.admin.RestoreClient;
-import io.tenure.backup.DueAlarms;
 import io.tenure.backup.Scratch;
 import io.tenure.wire.ImportBatch;
 import java.io.IOException;
@@ -19,7 +18,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,8 +42,8 @@ class ImporterTest {
     var cluster = new RestoreClient("", List.of(url), new AdminCredentials(), Duration.ZERO);
 
     try (var scratch = new Scratch();
-        var lines = new LineReader(file, 1, DueAlarms.RING, Map.of(), scratch)) {
-      assertThat(new Importer(cluster, Duration.ofMinutes(1), _ -> {}).load(lines))
+        var lines = new LineReader(file, 1, Targets.terms(), scratch)) {
+      assertThat(new Importer(cluster, Duration.ofMinutes(1), scratch, _ -> {}).load(lines))
           .contains("it is down. To go on, give --from-line " + failing);
     } finally {
       edge.stop(0);

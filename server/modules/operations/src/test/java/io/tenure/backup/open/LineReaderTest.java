@@ -5,13 +5,11 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tenure.backup.DueAlarms;
 import io.tenure.backup.Scratch;
 import io.tenure.backup.open.LineReader.BadLine;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,7 +27,7 @@ class LineReaderTest {
         Files.write(file, IntStream.range(0, sound).mapToObj(i -> line(NAME + i)).toList());
         Files.writeString(file, wrong, ISO_8859_1, APPEND);
         try (var scratch = new Scratch();
-            var lines = new LineReader(file, 1, DueAlarms.RING, Map.of(), scratch)) {
+            var lines = new LineReader(file, 1, Targets.terms(), scratch)) {
           for (int i = 0; i < sound; i++) {
             assertThat(lines.next().orElseThrow().object()).isEqualTo(NAME + i);
           }

@@ -156,7 +156,7 @@ public final class Migrations {
     }
   }
 
-  private static void requireSoundForeignKeys(Connection connection) {
+  static void requireSoundForeignKeys(Connection connection) {
     List<Object[]> broken =
         connection
             .run("PRAGMA foreign_key_check", Connection.NO_VALUES, 1, /* mayWrite= */ false)

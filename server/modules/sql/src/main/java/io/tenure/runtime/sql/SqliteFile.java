@@ -3,10 +3,9 @@ package io.tenure.runtime.sql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import java.io.BufferedInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -17,6 +16,8 @@ import java.nio.file.StandardOpenOption;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /** Turns the rows of an object's database into an ordinary SQLite file, and back. */
 public final class SqliteFile implements AutoCloseable {
@@ -124,25 +125,39 @@ public final class SqliteFile implements AutoCloseable {
     ByteString hash = hashOf(path);
     Schema schema = schemaIn(notes);
     // Databases with one fingerprint share connections, so an edited one needs its own.
-    rows.add(
-        SqlKeys.SCHEMA, (notes.startsWith(hash) ? schema : schema.withFingerprint(hash)).encode());
+    boolean isEdited = !notes.startsWith(hash);
     // Without a word on erasure, the first write has all pages swept.
     ByteBuffer head = ByteBuffer.allocate(Long.BYTES + Integer.BYTES);
     head.putLong(hash.asReadOnlyByteBuffer().getLong() | 1).putInt(pages);
-    rows.add(SqlKeys.HEAD, ByteString.copyFrom(head.flip()));
-    var diff = new PageDiff();
-    try (InputStream in = new BufferedInputStream(Files.newInputStream(path))) {
+    Map<ByteString, ByteString> firstRows = new LinkedHashMap<>();
+    firstRows.put(SqlKeys.SCHEMA, (isEdited ? schema.withFingerprint(hash) : schema).encode());
+    firstRows.put(SqlKeys.HEAD, ByteString.copyFrom(head.flip()));
+    for (Map.Entry<ByteString, ByteString> row : firstRows.entrySet()) {
+      rows.add(row.getKey(), row.getValue());
+    }
+    try (var in = new RandomAccessFile(path.toFile(), "r")) {
+      var diff = new PageDiff();
       for (int page = 1; page <= pages; page++) {
-        byte[] content = in.readNBytes(PageDiff.PAGE_BYTES);
-        if (page == 1) {
-          adaptHeader(ByteBuffer.wrap(content), pages);
-        }
-        ByteString base = diff.between(new byte[PageDiff.PAGE_BYTES], content);
+        ByteString base = baseOf(page, in, diff);
         if (!base.isEmpty()) {
           rows.add(SqlKeys.row(page, 0), base);
         }
       }
+      if (isEdited) {
+        EditedDatabase.requireSound(firstRows, page -> baseOf(page, in, diff));
+      }
     }
+  }
+
+  private static ByteString baseOf(int page, RandomAccessFile in, PageDiff diff)
+      throws IOException {
+    byte[] content = new byte[PageDiff.PAGE_BYTES];
+    in.seek((page - 1L) * PageDiff.PAGE_BYTES);
+    in.readFully(content);
+    if (page == 1) {
+      adaptHeader(ByteBuffer.wrap(content), (int) (in.length() / PageDiff.PAGE_BYTES));
+    }
+    return diff.between(new byte[PageDiff.PAGE_BYTES], content);
   }
 
   private static Schema schemaIn(ByteString notes) {

@@ -78,7 +78,7 @@ public sealed interface Shape {
    */
   record Struct(Map<String, Member> members, OptionalInt others) implements Shape {
     /** The shape with which it reads a member of this name, if any. */
-    OptionalInt shapeOf(String name) {
+    public OptionalInt shapeOf(String name) {
       Member member = members.get(name);
       return member == null ? others : OptionalInt.of(member.shape());
     }

@@ -51,6 +51,14 @@ public final class ShapeBytes {
     return new ShapeHistory(unpack(bytes, Written[].class));
   }
 
+  public static ByteString ofTypes(List<TypeFields> types) {
+    return pack(types.toArray(TypeFields[]::new));
+  }
+
+  public static List<TypeFields> typesIn(ByteString bytes) {
+    return unpack(bytes, TypeFields[].class);
+  }
+
   private static ByteString pack(Object[] items) {
     if (items.length == 0) {
       return ByteString.EMPTY;

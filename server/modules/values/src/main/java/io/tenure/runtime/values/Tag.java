@@ -51,6 +51,12 @@ final class Tag {
   /** The offset of an earlier value, which is the very same mutable object as this one. */
   static final int REFERENCE = 19;
 
+  /**
+   * JSON text up to the end, as an import gives it for a version after the first. It is only ever
+   * the whole value. From format 6 on.
+   */
+  static final int JSON = 20;
+
   /** Added to the tag of a value to which a {@link #REFERENCE} points. */
   static final int REFERENCED = 0x40;
 

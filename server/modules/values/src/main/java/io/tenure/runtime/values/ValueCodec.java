@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * <p>A stored value starts with a marker byte and its version, which counts the migrations of its
  * field from 1. A tagged value follows, and then any {@link Notes}. Anything without the marker is
  * JSON text, of version 1. Early releases stored all values so, and a field of type {@link Json}
- * still does.
+ * still does. An import stores JSON of a later version under {@link Tag#JSON}.
  */
 public final class ValueCodec {
   public static final int FIRST_VERSION = 1;
@@ -25,6 +25,8 @@ public final class ValueCodec {
 
   /** No JSON text starts with this byte. */
   static final int MARKER = 0x01;
+
+  private static final int TAG_AT = 2;
 
   private static final ByteString JSON_NULL = ByteString.copyFromUtf8("null");
 
@@ -54,6 +56,26 @@ public final class ValueCodec {
   public static int versionOf(ByteString stored) {
     // Versions are below 128, and so take one byte.
     return stored.byteAt(0) == MARKER ? stored.byteAt(1) : FIRST_VERSION;
+  }
+
+  /** The stored value that a type reads from this JSON, as of that version. */
+  public static ByteString ofJson(ByteString json, int version) {
+    if (version > Byte.MAX_VALUE) {
+      throw new IllegalArgumentException("Java has no such version");
+    }
+    return version == FIRST_VERSION
+        ? json
+        : ByteString.copyFrom(new byte[] {MARKER, (byte) version, Tag.JSON}).concat(json);
+  }
+
+  /** Null unless the value is stored as JSON text. */
+  static ByteString jsonIn(ByteString stored) {
+    if (stored.byteAt(0) != MARKER) {
+      return stored;
+    }
+    return stored.size() > TAG_AT && stored.byteAt(TAG_AT) == Tag.JSON
+        ? stored.substring(TAG_AT + 1)
+        : null;
   }
 
   /**
@@ -100,12 +122,13 @@ public final class ValueCodec {
   }
 
   private Object decode(ByteString stored, boolean isMigrating, Consumer<String> onDropped) {
-    if (stored.byteAt(0) == MARKER) {
+    ByteString json = jsonIn(stored);
+    if (json == null) {
       return read(stored, isMigrating, onDropped);
     } else if (isJson) {
-      return stored.equals(JSON_NULL) ? null : JsonTexts.trusted(stored.toStringUtf8());
+      return json.equals(JSON_NULL) ? null : JsonTexts.trusted(json.toStringUtf8());
     }
-    return StoredJson.read(stored.toStringUtf8(), type.generic);
+    return StoredJson.read(json.toStringUtf8(), type.generic);
   }
 
   /**

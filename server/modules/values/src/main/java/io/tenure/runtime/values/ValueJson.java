@@ -38,15 +38,16 @@ public final class ValueJson {
     this.in = new ByteSource(bytes);
   }
 
-  /** Whether the value is stored as JSON, so that {@link #of} loses nothing of it. */
+  /** Whether the value is stored as bare JSON, so that {@link #of} loses nothing of it. */
   public static boolean isText(ByteString stored) {
     return !stored.isEmpty() && stored.byteAt(0) != ValueCodec.MARKER;
   }
 
   /** Empty if the bytes are no whole value, or if its JSON would be far larger than any value. */
   public static Optional<String> of(ByteString stored) {
-    if (isText(stored)) {
-      return stored.isValidUtf8() ? JsonText.compact(stored.toStringUtf8()) : Optional.empty();
+    ByteString text = stored.isEmpty() ? stored : ValueCodec.jsonIn(stored);
+    if (text != null) {
+      return text.isValidUtf8() ? JsonText.compact(text.toStringUtf8()) : Optional.empty();
     }
     try {
       var json = new ValueJson(stored.toByteArray());

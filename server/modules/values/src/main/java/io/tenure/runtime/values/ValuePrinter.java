@@ -42,8 +42,9 @@ public final class ValuePrinter {
 
   /** Stops after {@value #LONGEST_TEXT} characters, which also bounds the depth of recursion. */
   public static String print(ByteString stored) {
-    if (stored.byteAt(0) != ValueCodec.MARKER) {
-      return shortened(stored.toStringUtf8());
+    ByteString json = ValueCodec.jsonIn(stored);
+    if (json != null) {
+      return shortened(json.toStringUtf8());
     }
     var printer = new ValuePrinter(stored.toByteArray());
     printer.in.readFixed(2);

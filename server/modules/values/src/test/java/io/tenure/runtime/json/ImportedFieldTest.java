@@ -1,0 +1,114 @@
+package io.tenure.runtime.json;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.tenure.runtime.shapes.Place.Kind;
+import io.tenure.runtime.shapes.Place.Language;
+import io.tenure.runtime.shapes.Shape;
+import io.tenure.runtime.values.DeclaredTypes;
+import io.tenure.runtime.values.ValueCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ImportedFieldTest {
+  record Euros(String owner, long euros) {}
+
+  record Cents(String owner, long cents) {}
+
+  private static final ImportedField ANY = script(List.of(new Shape.Any()));
+
+  private static ImportedField script(List<Shape> shapes) {
+    return new ImportedField(Language.TYPESCRIPT, Kind.MAP, List.of(Map.of(1, shapes)));
+  }
+
+  private static ImportedField union(String scalars) {
+    String[] names = scalars.split(" ");
+    List<Shape> table = new ArrayList<>();
+    table.add(new Shape.Union(IntStream.rangeClosed(1, names.length).boxed().toList()));
+    List.of(names).forEach(it -> table.add(new Shape.Scalar(it)));
+    return script(table);
+  }
+
+  private static ValueCodec codecOf(Class<?> type) {
+    return new ValueCodec(new DeclaredTypes(type.getClassLoader()), type);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Date string    | "1970-01-01T00:00:01Z"      | "1970-01-01T00:00:01Z"
+          Date null      | "1970-01-01T01:00:01+01:00" | {"$":"Date","v":1000}
+          bigint number  | 5                           | 5
+          bigint number  | 9007199254740993            | {"$":"bigint","v":"9007199254740993"}
+          undefined null | null                        | {"$":"null"}
+          """)
+  void jsonFitsAUnion_itIsConvertedOnlyIfItMustBe(String scalars, String json, String stored) {
+    assertThat(union(scalars).of(json).toStringUtf8()).isEqualTo(stored);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          number bytes | "Infinity"
+          number       | 9007199254740993
+          bigint       | 1.5
+          Date         | "1970-01-01T00:00:00.0001Z"
+          Date         | "1970-01-01T00:00:00"
+          """)
+  void jsonWouldBeChangedOrCouldBeEitherOfTwoTypes_itIsRefused(String scalars, String json) {
+    assertThatThrownBy(() -> union(scalars).of(json)).isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void jsonLooksLikeAMark_itIsOneOnlyInAnExportWithoutVersions_andPlainOnlyWithAVersion() {
+    String date = "[{\"$\":\"Date\",\"v\":5}]";
+    assertThat(ANY.ofStoredText(date).toStringUtf8()).isEqualTo(date);
+    assertThat(ShownValue.of(ANY.of(date, 1), () -> Optional.of(Language.TYPESCRIPT)))
+        .contains(new ShownValue(date, OptionalInt.of(1), false));
+    assertThatThrownBy(() -> ANY.of(date)).hasMessageContaining("'version'");
+  }
+
+  @Test
+  void aRecursiveUnionHasTwoOptionsAtEachLevel_aDeepValueIsPlacedAtOnce() {
+    var array = new Shape.Container("array", List.of(0));
+    var set = new Shape.Container("Set", List.of(0));
+    String deep = "[".repeat(400) + "]".repeat(400);
+    assertThat(script(List.of(new Shape.Union(List.of(1, 2)), set, array)).of(deep).toStringUtf8())
+        .isEqualTo(deep);
+  }
+
+  @Test
+  void aMapsKeysWouldBeShownAlike_itIsNotShown() {
+    var stored = ByteString.copyFromUtf8("{\"$\":\"Map\",\"v\":[[1,true],[\"1\",false]]}");
+    assertThat(ShownValue.of(stored, () -> Optional.of(Language.TYPESCRIPT))).isEmpty();
+  }
+
+  @Test
+  void aJavaValueKeepsItsVersion_andOneWithoutIsTakenOnlyIfNoLaterVersionLooksSo() {
+    var shapes = Map.of(1, codecOf(Euros.class).shapes(), 2, codecOf(Cents.class).shapes());
+    var field = new ImportedField(Language.JAVA, Kind.CELL, List.of(shapes));
+    String cents = "{\"owner\":\"ann\",\"cents\":500}";
+
+    ByteString stored = field.of(cents, 2);
+    assertThat(ValueCodec.versionOf(stored)).isEqualTo(2);
+    assertThat(codecOf(Cents.class).decode(stored)).isEqualTo(new Cents("ann", 500));
+    assertThatThrownBy(() -> field.requireAgreement(stored, Optional.of(cents), OptionalInt.of(1)))
+        .hasMessageContaining("'version'");
+    assertThatThrownBy(() -> field.of(cents, 3)).hasMessageContaining("[1, 2]");
+    assertThatThrownBy(() -> field.ofStoredText(cents)).hasMessageContaining("version 1 or 2");
+    assertThat(ValueCodec.versionOf(field.ofStoredText(cents.replace("cents", "euros")))).isOne();
+  }
+}
