@@ -110,7 +110,7 @@ class ChangesTest {
             "\"database\":true,\"events\":[7]",
             """
             {"map":"books","key":"Ulysses","value":{"title":"Ulysses","price":1.50,\
-            "added":"1970-01-01T00:00:00Z","notes":{"1":1,"2":1}}}""");
+            "added":"1970-01-01T00:00:00Z","notes":{"1":1,"2":1}},"version":1}""");
   }
 
   private void changeEveryKindOfState(Name gone) {
