@@ -217,7 +217,7 @@ class ImportedValuesTest {
   }
 
   private static Name nameOf(String object) {
-    String[] parts = object.split("/");
+    String[] parts = object.split("/", 2);
     return new Name(parts[0], parts[1]);
   }
 
