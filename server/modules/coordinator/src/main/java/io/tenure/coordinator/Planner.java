@@ -24,6 +24,7 @@ import io.tenure.coordinator.placement.Relief;
 import io.tenure.coordinator.placement.ShardTraffic;
 import io.tenure.coordinator.placement.Staffing;
 import io.tenure.coordinator.placement.StalledMoves;
+import io.tenure.coordinator.purges.ArchivePlanner;
 import io.tenure.coordinator.purges.Purges;
 import io.tenure.coordinator.shares.SharePlanner;
 import io.tenure.wire.ClusterMap;
@@ -91,6 +92,7 @@ public final class Planner {
     }
     OperatorKeys.note(map, census);
     Ancestry.note(map, census);
+    new ArchivePlanner(map, census).advance();
     map.setFailureTimeoutMillis((int) policy.failureTimeout().toMillis());
     map.getGroupsBuilderList().forEach(ReplicaNumbers::update);
     distances.note(map, census);
