@@ -131,6 +131,33 @@ describe("behind nginx", { concurrency: true, timeout: 200_000 }, () => {
     assert.equal((await fetch(`${proxy}/console`)).status, 404);
   });
 
+  test("each path that the manual has for clients reaches an edge, and no other does", async (t) => {
+    const proxy = await proxyOf(t, (_, response) => response.writeHead(204).end());
+    const manual = readFileSync(new URL("../../../docs/openapi.yaml", import.meta.url), "utf8");
+    const paths = [...manual.matchAll(/^ {2}(\/\S+):$/gm)].map((it) => it[1]);
+    const isOperators = /^\/(v1\/admin\/|v1\/openapi.json$|metrics$|healthz$|readyz$)/;
+
+    assert.ok(paths.includes("/v1/raw/{type}/{name}"));
+    for (const path of paths) {
+      const { status } = await fetch(proxy + path.replaceAll(/\{\w+}/g, "x"));
+      assert.equal(status, isOperators.test(path) ? 404 : 204, path);
+    }
+  });
+
+  test("a handler's streamed body outlasts a minute of silence", async (t) => {
+    const proxy = await proxyOf(t, async (_, response) => {
+      response.writeHead(200).write("first, ");
+      await setTimeout(65_000);
+      response.end("last");
+    });
+
+    const bodies = ["POST", "PUT"].map(async (method) => {
+      return (await fetch(`${proxy}/v1/http/shop/x/report`, { method })).text();
+    });
+
+    assert.deepEqual(await Promise.all(bodies), ["first, last", "first, last"]);
+  });
+
   test("a PUT passes a dead edge, but is never sent twice, and its failure harms nobody", async (t) => {
     const seen = [];
     const proxy = await proxyOf(t, async (request, response) => {

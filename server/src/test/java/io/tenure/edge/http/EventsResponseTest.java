@@ -11,6 +11,7 @@ import io.tenure.api.Public;
 import io.tenure.api.Rejected;
 import io.tenure.api.WebRequest;
 import io.tenure.api.WebResponse;
+import io.tenure.cluster.Layout;
 import io.tenure.security.tokens.SigningKeys;
 import io.tenure.security.tokens.TokenIssuer;
 import io.tenure.security.tokens.TokenVerifier;
@@ -163,6 +164,19 @@ class EventsResponseTest {
     client.channel.pipeline().fireUserEventTriggered(new ConnectionDrainer.Bell());
 
     assertThat(client.hear()).contains(bytes(0, 0, 0, 0, 1, 0, 0, 0, 1));
+  }
+
+  @Test
+  void theClusterCannotBeReached_anEventSourceThatResumesGetsAnEmptyStreamAndOthersARefusal() {
+    String accept = "Accept: text/event-stream";
+    node.layout = Layout.NONE;
+
+    assertThat(listen("/open", accept, "Last-Event-ID: 1"))
+        .startsWith("HTTP/1.1 200")
+        .contains("text/event-stream")
+        .endsWith("\r\n\r\n:\n\n");
+    assertThat(listen("/open", accept)).startsWith("HTTP/1.1 503");
+    assertThat(listen("/open", "Last-Event-ID: 1")).startsWith("HTTP/1.1 503");
   }
 
   private String listen(String path, String... headers) {

@@ -87,6 +87,8 @@ class ReleaseArchiveTest {
     terminals.run("tenure/tenure --version", List.of("tenure " + version));
     assertThat(DeadLinks.under(release)).isEmpty();
     assertThat(release.resolve("journal")).doesNotExist();
+    assertThat(release.resolve("examples/drizzle/src/storage.ts")).exists();
+    assertThat(release.resolve("examples/tldraw/src/index.ts")).exists();
     runEveryCommandOfTheHelp();
     for (String type :
         List.of("api/DurableObject", "client/TenureClient", "junit/TenureExtension")) {

@@ -35,7 +35,7 @@ class SurroundingsTest {
 
     Path script = NodeJs.prepare("testing/system-tests/javascript").resolve("nginx.test.js");
 
-    assertThat(run(script, cluster)).contains("pass 10");
+    assertThat(run(script, cluster)).contains("pass 12");
   }
 
   @Test

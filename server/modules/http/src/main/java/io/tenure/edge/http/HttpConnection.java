@@ -68,6 +68,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   private boolean inputEnded;
   private Ending ending;
   private boolean wantsBody;
+  private boolean isReconnection;
   private String moreHeaders = "";
   private int bells;
   private boolean awaitsTokenCheck;
@@ -212,6 +213,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     busy = true;
     ending = endingFor(request);
     wantsBody = !request.method().equals(HttpMethod.HEAD);
+    isReconnection = Reconnections.isOne(request);
     moreHeaders = routes.origins.corsHeaders(request).concat(Proxies.headersFor(request));
     try {
       if (request.decoderResult().cause() instanceof Refusal refusal) {
@@ -223,10 +225,14 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
       }
       routes.serve(request, this);
     } catch (Refusal refusal) {
-      respond(Responses.of(refusal.result()));
+      respond(responseTo(refusal.result()));
     } finally {
       request.release();
     }
+  }
+
+  private EncodedResponse responseTo(Result result) {
+    return isReconnection ? Reconnections.responseTo(result) : Responses.of(result);
   }
 
   private static Ending endingFor(FullHttpRequest request) {
@@ -287,7 +293,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   }
 
   void answer(Result result) {
-    answer(result, Responses.of(result));
+    answer(result, responseTo(result));
   }
 
   /** Answers a call with this response, unless the edge has no room for that. */
