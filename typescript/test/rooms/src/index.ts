@@ -118,6 +118,58 @@ export class Batcher extends DurableObject {
   }
 }
 
+export type Change = "nothing" | "derivedCount" | "field" | "timer" | "write";
+export type Ending = "success" | "rejection" | "failure";
+
+/** Changes what it is told to, and then ends its run as it is told to. */
+@keepsInstance()
+export class Tally extends DurableObject {
+  #written = this.cell("written", 0);
+  #fired = this.cell("fired", 0);
+  #entries = this.map<number>("entries");
+  #runs = 0;
+  #field = 0;
+
+  constructor() {
+    super();
+    setTimeout(() => {}, 1e9);
+  }
+
+  open() {
+    this.#entries.set("first", 1);
+  }
+
+  act({ change, ending }: { change: Change; ending: Ending }) {
+    this.#runs++;
+    this.#field += change === "nothing" || change === "derivedCount" ? 0 : 1;
+    if (change === "derivedCount") {
+      void this.#entries.size;
+    } else if (change === "timer") {
+      setTimeout(() => this.#fired.update((n) => n + 1), 100);
+    } else if (change === "write") {
+      this.#written.update((n) => n + 1);
+    }
+    if (ending !== "success") {
+      throw ending === "rejection" ? new Rejected("no") : new Error("as asked");
+    }
+  }
+
+  @readOnly
+  seen() {
+    const [written, fired] = [this.#written.get(), this.#fired.get()];
+    return { runs: this.#runs, field: this.#field, written, fired };
+  }
+}
+
+export class Teller extends DurableObject {
+  async tell({ change, rollsBack }: { change: Change; rollsBack: boolean }) {
+    await this.object(Tally, this.name).call("act", { change, ending: "success" });
+    if (rollsBack) {
+      throw new Rejected("no");
+    }
+  }
+}
+
 export class Clock extends Batcher {
   constructor() {
     super();

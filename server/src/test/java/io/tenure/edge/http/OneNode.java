@@ -27,6 +27,7 @@ import io.tenure.quillroom.Chat;
 import io.tenure.quillroom.Counter;
 import io.tenure.quillroom.Register;
 import io.tenure.runtime.Application;
+import io.tenure.runtime.Environment;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Turns;
 import io.tenure.runtime.outgoing.EffectThreads;
@@ -43,6 +44,7 @@ import io.tenure.wire.Reply;
 import io.tenure.yjs.Yjs;
 import io.tenure.yjs.YjsType;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,8 +73,10 @@ final class OneNode implements NodeControls {
               .addGroups(group(SHARD, Group.Kind.SHARD).addHosts(ID))
               .build());
   private static final YjsType YJS = new YjsType();
-  private static final Application APPLICATION =
+  final ManualLoop loop = new ManualLoop();
+  private final Application application =
       Application.of(
+          new Environment(Map.of(), () -> Instant.ofEpochMilli(loop.wallMillis())),
           Counter.class,
           Register.class,
           Chat.class,
@@ -80,13 +84,14 @@ final class OneNode implements NodeControls {
           Club.class,
           Depot.class,
           Till.class,
+          Tally.class,
+          Tally.Teller.class,
           Depot.Letterbox.class,
           FailedAdmissionTest.Porter.class,
           RawSocketTest.Parrot.class,
           EventsResponseTest.Ticker.class,
           StringsHeaderTest.Mirror.class);
 
-  final ManualLoop loop = new ManualLoop();
   final Lane lane;
   Layout layout = LAYOUT;
   OriginPolicy origins = new OriginPolicy(List.of(), HostNames.LOOPBACK);
@@ -130,7 +135,7 @@ final class OneNode implements NodeControls {
         host,
         new Host(
             context(host),
-            type -> type.equals(Yjs.TYPE) ? Optional.of(YJS) : APPLICATION.type(type),
+            type -> type.equals(Yjs.TYPE) ? Optional.of(YJS) : application.type(type),
             turns,
             IdleRelease.after(Duration.ofMinutes(1)),
             MemoryBudget.of(() -> 64 << 20),

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The keys, tokens and bodies of requests to the public paths of a {@link Till}. */
@@ -123,21 +124,21 @@ class PublicPathsTest {
       String first = till.post(path, PAYMENT, KEY, SIGNED);
 
       assertThat(first).contains("/receipt/");
-      assertThat(till.post(path, PAYMENT, KEY, "Signature: guessed")).contains("key_expired");
-      assertThat(till.post(path, PAYMENT, KEY, ANOTHER_SENDER)).contains("key_expired");
+      assertIsBare(200, till.post(path, PAYMENT, KEY, "Signature: guessed"));
+      assertIsBare(200, till.post(path, PAYMENT, KEY, ANOTHER_SENDER));
       assertThat(till.post(path, PAYMENT, KEY, SIGNED, "X-Request-Id: 2")).isEqualTo(first);
     }
     assertThat(List.of(cents("x"), cents("other"))).containsExactly("110", "5");
   }
 
   @Test
-  void deliveryIsSignedAfreshAndItsResponseHoldsNoId_itGetsTheFirstResponse() {
+  void deliveryIsSignedAfresh_itGetsTheFirstStatus() {
     for (String path : List.of(HOOK, HTTP + "/pass-on", HTTP + "/count-first")) {
       String first = till.post(path + "?plain", PAYMENT, KEY, SIGNED);
 
       assertThat(first).endsWith("thanks");
-      assertThat(till.post(path + "?plain", PAYMENT, KEY)).contains("key_expired");
-      assertThat(till.post(path + "?plain", PAYMENT, KEY, SIGNED_AFRESH)).isEqualTo(first);
+      assertIsBare(200, till.post(path + "?plain", PAYMENT, KEY));
+      assertIsBare(200, till.post(path + "?plain", PAYMENT, KEY, SIGNED_AFRESH));
     }
     assertThat(List.of(cents("x"), cents("other"))).containsExactly("110", "6");
   }
@@ -186,11 +187,11 @@ class PublicPathsTest {
   }
 
   @Test
-  void handlerWouldAnswerARepeatWithAnotherSuccess_theRepeatGetsTheFirstResponse() {
+  void handlerWouldAnswerARepeatWithAnotherSuccess_theRepeatGetsTheFirstStatus() {
     String first = till.post(HTTP + "/create", "", KEY, SIGNED);
 
     assertThat(first).startsWith("HTTP/1.1 201");
-    assertThat(till.post(HTTP + "/create", "", KEY, SIGNED_AFRESH)).isEqualTo(first);
+    assertIsBare(201, till.post(HTTP + "/create", "", KEY, SIGNED_AFRESH));
   }
 
   @Test
@@ -270,21 +271,34 @@ class PublicPathsTest {
     assertThat(cents("other")).isEqualTo("1");
   }
 
-  @Test
-  void refusalIsRunAgainAndThenCallsIndependently_aRetryDoesNotRepeatThatCall() {
-    Till.REFUSES_NEXT_ORDER.add("late");
-    assertThat(till.post(HTTP + "/order?late", "", KEY, SIGNED)).contains("\"retryable\":true");
+  @ParameterizedTest
+  @CsvSource({"5, 5", "5, 6", "6, 6"})
+  void requestIsHalfDone_aForgeryDoesNotBlockIt_andItsRetryKeepsItsIds(int before, int after) {
+    till.setFormat(before);
+    assertThat(till.post(HTTP + "/order", "", KEY, SIGNED)).contains("\"retryable\":true");
+    till.setFormat(after);
+    assertThat(till.post(HTTP + "/order", "", KEY)).startsWith("HTTP/1.1 401");
+    assertThat(till.post(HTTP + "/order", "", KEY, SIGNED_AFRESH)).contains("\"retryable\":true");
 
-    till.post(HTTP + "/order?late", "", KEY, SIGNED, "Stock: 1");
+    till.post(HTTP + "/order", "", KEY, SIGNED, "Stock: 1");
 
     assertThat(List.of(cents("x"), cents("other"))).containsExactly("101", "1");
+  }
+
+  @Test
+  void refusalHasTheSameHeadersButAnotherBody_theDeliveryDrawsAnotherId() {
+    String refused = till.post(HTTP + "/order", "refuse", KEY, SIGNED);
+
+    String receipt = bodyOf(till.post(HTTP + "/order", "show", KEY, SIGNED));
+
+    assertThat(refused).startsWith("HTTP/1.1 409").doesNotContain(receipt);
   }
 
   @Test
   void handlerRecognisesARepeatAndDrawsAnId_neitherTheFirstIdNorAnUnsavedOneIsShown() {
     till.post(HTTP + "/once", "", KEY, SIGNED);
 
-    assertThat(till.post(HTTP + "/once", "", KEY, ANOTHER_SENDER)).contains("key_expired");
+    assertIsBare(200, till.post(HTTP + "/once", "", KEY, ANOTHER_SENDER));
   }
 
   @Test
@@ -369,13 +383,11 @@ class PublicPathsTest {
         "/log-first?plain",
         "/relay-first"
       })
-  void handlerWritesBeforeItsCheck_aStrangerLearnsNothing(String path) {
+  void handlerWritesBeforeItsCheck_aStrangerLearnsOnlyTheStatus(String path) {
     String first = till.post(HTTP + path, PAYMENT, KEY, SIGNED);
 
     assertThat(first).startsWith("HTTP/1.1 200");
-    assertThat(till.post(HTTP + path, PAYMENT, KEY))
-        .contains("key_expired")
-        .doesNotContain(bodyOf(first));
+    assertIsBare(200, till.post(HTTP + path, PAYMENT, KEY));
     assertThat(till.post(HTTP + path, PAYMENT, KEY, SIGNED)).isEqualTo(first);
     assertThat(List.of(cents("x"), cents("other"))).containsExactly("105", "1");
   }
@@ -385,23 +397,23 @@ class PublicPathsTest {
     String path = HTTP + "/sign-up?count-repeats";
     assertThat(till.post(path, "", KEY, SIGNED)).endsWith("\r\n101");
 
-    assertThat(till.post(path, "", KEY, SIGNED_AFRESH)).contains("key_expired", "was applied");
+    assertIsBare(200, till.post(path, "", KEY, SIGNED_AFRESH));
     assertThat(List.of(cents("x"), cents("other"))).containsExactly("101", "0");
   }
 
   @Test
-  void handlerDrawsAnIdBeforeItRecognisesARepeat_itsAnswerIsShownUnlessItHoldsTheId() {
+  void handlerDrawsAnIdBeforeItRecognisesARepeat_noAnswerToTheRepeatIsShown() {
     till.post(HTTP + "/sign-up", "", KEY, SIGNED);
 
-    assertThat(till.post(HTTP + "/sign-up", "", KEY, SIGNED_AFRESH)).endsWith("seen before");
-    assertThat(till.post(HTTP + "/sign-up", "", KEY, SIGNED, "Echo: 1")).contains("key_expired");
+    assertIsBare(200, till.post(HTTP + "/sign-up", "", KEY, SIGNED_AFRESH));
+    assertIsBare(200, till.post(HTTP + "/sign-up", "", KEY, SIGNED, "Echo: 1"));
   }
 
   @Test
   void calleeDrawsANumberAndRejects_aRepeatGetsNoNumberButTheSavedOne() {
     String first = till.post(HTTP + "/queue", "", KEY, SIGNED);
 
-    assertThat(till.post(HTTP + "/queue", "", KEY, SIGNED_AFRESH)).contains("key_expired");
+    assertIsBare(202, till.post(HTTP + "/queue", "", KEY, SIGNED_AFRESH));
     assertThat(till.post(HTTP + "/queue", "", KEY, SIGNED)).isEqualTo(first).endsWith("number 1");
   }
 
@@ -427,10 +439,10 @@ class PublicPathsTest {
   }
 
   @Test
-  void handlerLogsAFailedCheckIndependently_aStrangerLearnsNothing() {
+  void handlerLogsAFailedCheckIndependently_aStrangerLearnsOnlyTheStatus() {
     assertThat(till.post(HTTP + "/log-failures", PAYMENT, KEY, SIGNED)).contains("/receipt/");
 
-    assertThat(till.post(HTTP + "/log-failures", PAYMENT, KEY)).contains("key_expired");
+    assertIsBare(200, till.post(HTTP + "/log-failures", PAYMENT, KEY));
   }
 
   @Test
@@ -487,6 +499,11 @@ class PublicPathsTest {
 
     assertThat(till.send("GET", "/v1/admin/backup/map", "", "Authorization: Bearer " + token))
         .startsWith("HTTP/1.1 403");
+  }
+
+  private static void assertIsBare(int status, String response) {
+    assertThat(response).startsWith("HTTP/1.1 " + status).doesNotContain("text/plain", "json");
+    assertThat(bodyOf(response)).isEmpty();
   }
 
   /** Up to the third format, all requests without a scope had their keys in one form. */

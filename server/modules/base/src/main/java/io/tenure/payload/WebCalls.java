@@ -134,6 +134,12 @@ public final class WebCalls {
         ByteString.EMPTY);
   }
 
+  /** Both of those in one. */
+  public static long fingerprintOfAll(ByteString arguments) {
+    return hashOf(
+        fingerprintOf(arguments) + " " + fingerprintOfHeaders(arguments), ByteString.EMPTY);
+  }
+
   private static long hashOf(String head, ByteString body) {
     try {
       MessageDigest digest = MessageDigest.getInstance("SHA-256");

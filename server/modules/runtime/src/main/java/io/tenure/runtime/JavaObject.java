@@ -5,7 +5,6 @@ import io.tenure.api.ClientCall;
 import io.tenure.api.Effect;
 import io.tenure.api.spi.ObjectContext;
 import io.tenure.payload.WebCalls;
-import io.tenure.runtime.binding.ArgumentMismatch;
 import io.tenure.runtime.binding.UserMethod;
 import io.tenure.runtime.fields.GuardedState;
 import io.tenure.runtime.loading.JarLoader;
@@ -31,11 +30,11 @@ sealed class JavaObject extends UserObject permits KeptJavaObject {
     Thread thread = Thread.currentThread();
     ClassLoader hostLoader = thread.getContextClassLoader();
     Throwable thrown = null;
-    boolean isSound = false;
     try {
       thread.setContextClassLoader(type().loader());
       Object[] values = valuesFor(method, methodName, arguments);
       beginRun(guarded, arguments);
+      guarded.noteCodeRun();
       if (target == null) {
         construct(guarded);
       }
@@ -54,8 +53,6 @@ sealed class JavaObject extends UserObject permits KeptJavaObject {
       }
     } catch (Throwable e) {
       thrown = e;
-      isSound =
-          leavesInstanceSound(guarded, e) && (target != null || e instanceof ArgumentMismatch);
     } finally {
       endRun();
       thread.setContextClassLoader(hostLoader);
@@ -64,9 +61,9 @@ sealed class JavaObject extends UserObject permits KeptJavaObject {
         Application.forgetOldClasses();
       }
     }
-    if (!isSound) {
+    if (!type().instanceLife().isKept()) {
       // Its plain fields may remember writes that are now rolled back.
-      forgetTarget();
+      target = null;
     }
     if (type().loader() instanceof JarLoader loader && loader.noteIfClassIsBroken(thrown)) {
       return Outcome.notRun("its code has to be loaded afresh");
@@ -103,10 +100,6 @@ sealed class JavaObject extends UserObject permits KeptJavaObject {
     return target;
   }
 
-  void forgetTarget() {
-    target = null;
-  }
-
   @Override
   public int touch(int depth) {
     // A turn on another thread may be changing the field. Finding the class reads the object.
@@ -126,11 +119,8 @@ sealed class JavaObject extends UserObject permits KeptJavaObject {
     var offer = new ArrayDeque<ObjectContext>(1);
     offer.add(this);
     beginConstruction();
-    try {
-      target = ScopedValue.where(OFFERED, offer::poll).call(type()::construct);
-    } finally {
-      guarded.setConstructing(false);
-    }
+    target = ScopedValue.where(OFFERED, offer::poll).call(type()::construct);
+    guarded.setConstructing(false);
   }
 
   @Override

@@ -7,7 +7,6 @@ import java.util.concurrent.ScheduledExecutorService;
 /** An object of a class that {@linkplain io.tenure.api.KeepsInstance keeps its instance}. */
 final class KeptJavaObject extends JavaObject {
   private final TurnScheduler scheduler;
-  private volatile boolean isLost;
 
   KeptJavaObject(UserType type, String object) {
     super(type, object);
@@ -29,30 +28,8 @@ final class KeptJavaObject extends JavaObject {
   }
 
   @Override
-  public Outcome run(String methodName, Arguments arguments, TurnState turnState) {
-    var _ = takeChangeOfTimers();
-    return super.run(methodName, arguments, turnState);
-  }
-
-  @Override
-  protected boolean takeChangeOfTimers() {
-    return scheduler.takeChange();
-  }
-
-  @Override
   Object receiverOf(String methodName) {
     return methodName.equals(ObjectType.TIMER) ? this : super.receiverOf(methodName);
-  }
-
-  @Override
-  void forgetTarget() {
-    super.forgetTarget();
-    isLost = true;
-  }
-
-  @Override
-  public boolean isLost() {
-    return isLost;
   }
 
   @Override

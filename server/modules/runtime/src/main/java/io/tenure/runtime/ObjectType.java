@@ -137,14 +137,7 @@ public interface ObjectType {
     /** The host will not use it again. Its code may still be running, on another thread. */
     default void discard() {}
 
-    /** Whether it may have further turns although its last has ended so, without returning. */
-    default boolean outlives(Outcome failure) {
-      return false;
-    }
-
-    /**
-     * For one that is kept: whether its plain fields are gone, or may hold what was rolled back.
-     */
+    /** For one that is kept: whether its plain fields are gone, as with its process. */
     default boolean isLost() {
       return false;
     }

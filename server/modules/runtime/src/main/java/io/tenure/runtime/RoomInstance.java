@@ -21,7 +21,6 @@ public final class RoomInstance implements ObjectType.Instance {
   private final RoomDocument.Factory documents;
   private final RoomDocument document;
   private long generation;
-  private boolean hasRunOwnCode;
   private boolean isInEditHook;
 
   public RoomInstance(UserObject own, RoomDocument.Factory documents, String object) {
@@ -37,7 +36,6 @@ public final class RoomInstance implements ObjectType.Instance {
 
   @Override
   public Outcome run(String method, Arguments arguments, TurnState state) {
-    hasRunOwnCode = false;
     isInEditHook = false;
     if (!YjsCalls.includes(method)) {
       return runOwnCode(method, arguments, state);
@@ -51,6 +49,8 @@ public final class RoomInstance implements ObjectType.Instance {
     if (!isInEditHook) {
       return outcome;
     }
+    // The instance is about to see an edit that its refusal would roll back.
+    state.noteChange();
     var ofEditor =
         new Arguments(
             ByteString.EMPTY, /* fromQuery= */ false, arguments.caller(), arguments.socket());
@@ -59,7 +59,6 @@ public final class RoomInstance implements ObjectType.Instance {
   }
 
   private Outcome runOwnCode(String method, Arguments arguments, TurnState state) {
-    hasRunOwnCode = true;
     generation = state.generation();
     return ScopedValue.where(RUNNING, this).call(() -> own.run(method, arguments, state));
   }
@@ -129,11 +128,6 @@ public final class RoomInstance implements ObjectType.Instance {
   @Override
   public void discard() {
     own.discard();
-  }
-
-  @Override
-  public boolean outlives(Outcome failure) {
-    return !hasRunOwnCode || own.outlives(failure);
   }
 
   @Override

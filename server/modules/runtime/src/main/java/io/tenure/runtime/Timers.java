@@ -18,14 +18,15 @@ public final class Timers<T> {
   private record Timer<T>(long dueMillis, long number, T task) {}
 
   private final InstantSource clock;
+  private final Runnable whenChanged;
   private final Map<T, Timer<T>> byTask = new HashMap<>();
   private final NavigableSet<Timer<T>> inOrder =
       new TreeSet<>(
           Comparator.<Timer<T>>comparingLong(Timer::dueMillis).thenComparingLong(Timer::number));
   private long lastNumber;
-  private boolean hasChanged;
 
-  public Timers(InstantSource clock) {
+  public Timers(InstantSource clock, Runnable whenChanged) {
+    this.whenChanged = whenChanged;
     this.clock = clock;
   }
 
@@ -39,7 +40,7 @@ public final class Timers<T> {
     var timer = new Timer<>(dueMillis, ++lastNumber, task);
     byTask.put(task, timer);
     inOrder.add(timer);
-    hasChanged = true;
+    whenChanged.run();
     return dueMillis;
   }
 
@@ -47,15 +48,8 @@ public final class Timers<T> {
     Timer<T> timer = byTask.remove(task);
     if (timer != null) {
       inOrder.remove(timer);
-      hasChanged = true;
+      whenChanged.run();
     }
-  }
-
-  /** Whether a timer has been set or cleared since this was last asked. */
-  public synchronized boolean takeChange() {
-    boolean result = hasChanged;
-    hasChanged = false;
-    return result;
   }
 
   /** Null if no timer is due. */

@@ -27,7 +27,7 @@ final class TurnScheduler extends AbstractExecutorService implements ScheduledEx
   TurnScheduler(UserObject object, InstantSource clock) {
     this.object = object;
     this.clock = clock;
-    this.timers = new Timers<>(clock);
+    this.timers = new Timers<>(clock, object::noteChangeOfTimers);
   }
 
   private final class Task<V> extends FutureTask<V> implements RunnableScheduledFuture<V> {
@@ -90,10 +90,6 @@ final class TurnScheduler extends AbstractExecutorService implements ScheduledEx
 
   long nextMillis() {
     return timers.nextMillis();
-  }
-
-  boolean takeChange() {
-    return timers.takeChange();
   }
 
   void runFirstDue() throws Throwable {

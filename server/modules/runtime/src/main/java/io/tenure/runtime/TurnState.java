@@ -93,6 +93,15 @@ public interface TurnState {
 
   void send(SocketOutput output);
 
+  /** Says that the object's code has been entered, so that its plain fields may have changed. */
+  default void noteCodeRun() {}
+
+  /**
+   * Sets the turn's mark: its code has done something that a rollback would have to undo, in the
+   * state or in its instance. That forces no commit.
+   */
+  default void noteChange() {}
+
   /** Has an effect write a response. Returns false unless this turn has started it. */
   default boolean streamEffect(String key) {
     return false;

@@ -70,25 +70,19 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
     }
   }
 
-  /**
-   * Whether a kept instance may go on after a run that has thrown this. A refusal that has changed
-   * nothing leaves no trace to be rolled back, and must not let one client end everybody's sockets.
-   */
-  protected final boolean leavesInstanceSound(GuardedState guarded, Throwable thrown) {
-    return type.instanceLife().isKept()
-        && (thrown instanceof Rejected || thrown instanceof ArgumentMismatch)
-        && guarded.fault() == null
-        && !guarded.hasOutput()
-        && !takeChangeOfTimers()
-        && (sql == null || !sql.hasWritten());
-  }
-
-  /** Whether the instance has set or cleared a timer since this was last asked. */
-  protected boolean takeChangeOfTimers() {
-    return false;
+  /** A constructor's timers belong to the instance, and not to the turn that happens to make it. */
+  protected final void noteChangeOfTimers() {
+    GuardedState current = state;
+    if (current != null && current.belongsToThisThread() && !current.isConstructing()) {
+      current.noteChange();
+    }
   }
 
   protected final void endRun() {
+    boolean isHalfBuilt = state != null && state.isConstructing();
+    if (isHalfBuilt || (sql != null && sql.hasWritten())) {
+      state.noteChange();
+    }
     dropUnsavedSql();
     state = null;
   }

@@ -3,6 +3,7 @@ package io.tenure.host.calls;
 import io.tenure.host.commit.OutputGate;
 import io.tenure.host.turn.HostedObject;
 import io.tenure.host.turn.Turn;
+import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Call;
 import io.tenure.wire.MessageId;
 import java.util.function.Consumer;
@@ -12,6 +13,8 @@ public interface CallingObject extends HostedObject {
   Decisions decisions();
 
   Participant participant();
+
+  ObjectType type();
 
   /** An id that this object has never used, under any owner. */
   MessageId nextId();

@@ -678,6 +678,9 @@ public final class CallingTurn {
   public void record(Turn saved, Outcome outcome) {
     if (hasPreparedCallees()) {
       TransactionRows.put(saved, decision);
+      if (!transaction.getProgress().getStepsList().stream().allMatch(ListedStep::getIsUnmarked)) {
+        saved.noteChange();
+      }
     }
     if (request.isOverAfter(outcome)) {
       earlier.deleteRows(saved);

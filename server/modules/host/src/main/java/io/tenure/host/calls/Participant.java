@@ -41,8 +41,8 @@ public final class Participant {
   /** If the object is still prepared after so long, its shard has some host take it up. */
   private static final long WAKE_MILLIS = 3_000;
 
-  /** The changes include those of the steps below it. */
-  private record Step(MessageId id, Changes changes) {}
+  /** The changes and the mark include those of the steps below it. */
+  private record Step(MessageId id, Changes changes, boolean isMarked) {}
 
   private static final class Lock {
     final TransactionId transaction;
@@ -152,13 +152,16 @@ public final class Participant {
       lock.outboxHead = turn.get(StateKeys.OUTBOX_HEAD);
     }
     assert isHeldBy(origin.getTransaction().getId()) && !isPrepared();
-    var step = new Step(activation.nextId(), changes);
+    boolean isMarked =
+        turn.hasChanged() || (!lock.steps.isEmpty() && lock.steps.getLast().isMarked);
+    var step = new Step(activation.nextId(), changes, isMarked);
     lock.steps.add(step);
     lock.heardNanos = context.nanoTime();
     return ListedStep.newBuilder()
         .setObject(activation.object())
         .setStep(step.id)
         .setBytes((int) changes.countedBytes())
+        .setIsUnmarked(!isMarked)
         .build();
   }
 
@@ -178,7 +181,8 @@ public final class Participant {
     }
     keepSteps(index + 1);
     Changes changes = lock.steps.getLast().changes;
-    if (changes.isEmpty()) {
+    // A kept instance may have changed its fields, and so has to hear the verdict.
+    if (changes.isEmpty() && !activation.type().instanceLife().isKept()) {
       unlock();
       return TransactionState.TRANSACTION_UNCHANGED;
     }

@@ -19,7 +19,10 @@ public abstract class KeyedRequest {
 
   private volatile boolean hasRandomId;
   private volatile String standInKey;
-  private volatile String decoyKey;
+
+  /** Null until it is needed. */
+  private volatile Long sender;
+
   private StoredKeys storedKeys;
   private KeyRecord earlierAttempt = KeyRecord.getDefaultInstance();
 
@@ -54,18 +57,30 @@ public abstract class KeyedRequest {
     standInKey = key;
   }
 
-  /** Its ids are to follow from this throwaway key, or from its real one again if that is null. */
-  public void setDecoyKey(String key) {
-    decoyKey = key;
+  /**
+   * Tells the senders of one guessable key apart, so that each draws ids of its own. A turn that is
+   * half done keeps that of its first attempt. It is 0 if the ids follow from the key alone.
+   */
+  public long senderFingerprint() {
+    if (!call.getIsKeyGuessable() || standInKey != null) {
+      return 0;
+    } else if (hasEarlierAttempt()) {
+      return earlierAttempt.getSenderFingerprint();
+    }
+    Long known = sender;
+    known = known != null ? known : StrangersKeys.senderOf(call);
+    sender = known;
+    return known;
   }
 
-  public boolean hasDecoyKey() {
-    return decoyKey != null;
+  /** Its ids are to follow from its key alone, as they do on a host of the fifth format. */
+  public void forgetSender() {
+    sender = 0L;
   }
 
   /** Null unless its ids and the keys of its calls follow from another key than its own. */
   public String standInKey() {
-    return decoyKey != null ? decoyKey : standInKey;
+    return standInKey;
   }
 
   public boolean hasRandomId() {
@@ -132,6 +147,7 @@ public abstract class KeyedRequest {
               .setMayHaveChangedOthers(true)
               .setHasChainedKeys(earlier.getHasChainedKeys())
               .setHasNamedKeys(earlier.getHasNamedKeys())
+              .setSenderFingerprint(earlier.getSenderFingerprint())
               .build();
     }
   }

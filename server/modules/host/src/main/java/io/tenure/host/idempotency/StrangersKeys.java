@@ -1,9 +1,13 @@
 package io.tenure.host.idempotency;
 
+import io.tenure.host.reply.Replies;
+import io.tenure.payload.WebAnswer;
 import io.tenure.payload.WebCalls;
 import io.tenure.wire.Call;
+import io.tenure.wire.CallerKeys;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
+import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 
 /**
@@ -13,9 +17,17 @@ import io.tenure.wire.Status;
  *
  * <p>So a request that changes nothing leaves its key free. Its record answers only exact copies,
  * which must not succeed after their sender has been refused. A request that changes something uses
- * up its key, and the handler judges each repeat whose headers differ.
+ * up its key, and no repeat runs. One with other headers may be a stranger's, and learns only that
+ * the first has succeeded.
+ *
+ * <p>A change of plain fields alone cannot be seen. If a kept instance's every success counted as
+ * one, a handler that answers a forgery with 200 would let a stranger use up the key.
  */
 public final class StrangersKeys {
+  private static final String WITHHELD =
+      "a request with this idempotency key was applied, and its response is shown only to a"
+          + " repeat with the same headers, unless the key is a UUIDv7";
+
   private StrangersKeys() {}
 
   /**
@@ -46,6 +58,36 @@ public final class StrangersKeys {
   static boolean isOfCopy(KeyRecord first, Call call) {
     return first.getFingerprint() == Fingerprints.of(call)
         && first.getHeadersFingerprint() == WebCalls.fingerprintOfHeaders(call.getArguments());
+  }
+
+  /** A fingerprint of all that a handler can judge a sender by. It is never 0. */
+  static long senderOf(Call call) {
+    return WebCalls.fingerprintOfAll(call.getArguments()) | 1;
+  }
+
+  /** Whether the request is known to be a copy of the attempt that has left its turn half done. */
+  public static boolean isOfFirstSender(KeyedRequest request) {
+    return request.earlierAttempt().getSenderFingerprint() == senderOf(request.call);
+  }
+
+  /**
+   * The key from which the request's ids follow, so that a stranger who is refused does not learn
+   * those of the key's real sender. Null if they follow from its own key.
+   */
+  public static String keyOfSender(KeyedRequest request) {
+    long sender = request.senderFingerprint();
+    return sender == 0
+        ? null
+        : CallerKeys.scoped(Long.toHexString(sender), UsualSpelling.keysOf(request).getKey());
+  }
+
+  /** What a repeat is told that {@linkplain #mayHaveAnotherSender may have another sender}. */
+  public static Reply.Builder answerToAnotherSender(KeyRecord first) {
+    return WebCalls.answerIn(first.getValue())
+        .filter(answer -> first.getStatus() == Status.OK && answer.getStatus() / 100 == 2)
+        .map(answer -> WebAnswer.newBuilder().setStatus(answer.getStatus()).build())
+        .map(bare -> Replies.ok().setValue(bare.toByteString()))
+        .orElseGet(() -> Replies.error(Status.KEY_EXPIRED, WITHHELD));
   }
 
   /** Whether the call repeats the one that has this record, but may come from somebody else. */

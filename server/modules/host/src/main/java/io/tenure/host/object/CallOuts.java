@@ -7,6 +7,7 @@ import io.tenure.host.reply.Replies;
 import io.tenure.host.turn.Turn;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.CallJournal;
+import io.tenure.wire.Formats;
 import io.tenure.wire.ListedStep;
 import io.tenure.wire.Methods;
 import io.tenure.wire.ObjectOrigin;
@@ -58,16 +59,17 @@ final class CallOuts {
       return;
     }
     if (calls.takeNeedForNotice()) {
-      Outcome ending = request.work.refusalOfIndependentCalls(request);
+      Outcome ending = request.work.refusalOfIndependentCalls();
       if (ending != null) {
         request.beginAnotherTurn();
         runner.commit(turn, ending);
         return;
-      } else if (request.hasDecoyKey()) {
-        // What cannot be rolled back needs the keys that a retry will have.
+      } else if (request.senderFingerprint() != 0
+          && tenancy.shared.context().layout().map().getFormat() < Formats.SIXTH) {
+        // What cannot be rolled back needs the keys that a retry will have, on an older host too.
         request.abandonAttempt();
         request.setCalls(null);
-        request.setDecoyKey(null);
+        request.forgetSender();
         return;
       }
       calls.saveNotice();

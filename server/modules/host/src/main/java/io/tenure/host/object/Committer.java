@@ -116,10 +116,15 @@ record Committer(Tenancy tenancy) {
   private KeyDraft recordToStore(Request request, Turn turn, KeyDraft ordinary) {
     Call call = request.call;
     KeyDraft record = ordinary;
-    if (request.senderCheck != null) {
-      return null;
-    } else if (call.getIsKeyGuessable()) {
-      record = KeyDraft.of(StrangersKeys.recordOf(call, ordinary.toRecord(), hasEffects(turn)));
+    if (call.getIsKeyGuessable()) {
+      if (request.earlierAttempt().getMayHaveChangedOthers()
+          && request.calls() == null
+          && !turn.hasChanged()
+          && !StrangersKeys.isOfFirstSender(request)) {
+        // It may be a stranger's, who must not end the half-done turn of the key's real sender.
+        return null;
+      }
+      record = KeyDraft.of(StrangersKeys.recordOf(call, ordinary.toRecord(), turn.hasChanged()));
     } else if (Fingerprints.hasRawBody(call)) {
       record.rest().setJsonFingerprint(Fingerprints.asJson(request));
     }
@@ -140,10 +145,6 @@ record Committer(Tenancy tenancy) {
     }
     addMarker(request, keys.getMarkerKey(), record);
     return record;
-  }
-
-  static boolean hasEffects(Turn turn) {
-    return turn.needsCommit() || !turn.posted().isEmpty() || !turn.socketOutputs().isEmpty();
   }
 
   /** The key must never be used without its marker, so the record names that. */

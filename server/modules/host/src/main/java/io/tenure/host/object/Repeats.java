@@ -56,8 +56,7 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
           : new OldKeyCheck(this, keys.oldKeys()).answerTo(request);
     }
     if (StrangersKeys.mayHaveAnotherSender(first, request.call)) {
-      request.releaseLookupPermit();
-      return SenderCheck.begin(request, first);
+      return Start.answer(StrangersKeys.answerToAnotherSender(first));
     }
     KeptAnswers.addIfMissing(turn, request.call, first);
     return new Start.Answer(

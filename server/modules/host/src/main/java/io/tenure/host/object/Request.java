@@ -48,9 +48,6 @@ public final class Request extends CallingRequest {
   /** Null unless its type has made one, and once its turn has first run. */
   public Forecast forecast;
 
-  /** Null unless it repeats an applied request, and runs only to have its sender judged. */
-  SenderCheck senderCheck;
-
   private final Replier replier;
   private final Deadline deadline;
 

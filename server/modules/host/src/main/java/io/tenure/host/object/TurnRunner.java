@@ -16,7 +16,6 @@ import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Turns;
-import io.tenure.runtime.outgoing.RandomIds;
 import io.tenure.wire.KeyDraft;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
@@ -418,26 +417,25 @@ final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (turn.lackedRoom() && !hasHarmed) {
       live.discardInstance();
       tenancy.shared.outputSizes().record(request, turn.roomForNextRun());
+      return true;
     } else if (turn.failure() != null) {
       end(turn, hasHarmed ? outcome : turn.failure());
-    } else if (turn.missing() != null) {
-      live.discardInstance();
+      return true;
+    } else if (turn.missing() == null && (hasHarmed || !turn.isToBeRepeated())) {
+      return turn.wasCalledOff();
+    }
+    live.discardInstance();
+    if (turn.missing() != null) {
       loader().load(turn);
-    } else if (turn.demandedUpkeep() != null && !hasHarmed) {
-      live.discardInstance();
+    } else if (turn.demandedUpkeep() != null) {
       upkeep = turn.demandedUpkeep();
       if (!(request.work instanceof Work.Step)) {
         // It may take an hour. A called turn's locks end sooner, when its root runs out of time.
         request.abandonAttempt();
       }
-    } else if (turn.wantedCall() != null && !hasHarmed) {
-      live.discardInstance();
+    } else if (!run.isOnUsedInstance) {
       // Later runs have to repeat this call on new instances, so a used one must not choose it.
-      if (!run.isOnUsedInstance) {
-        callOuts().callOut(request, turn);
-      }
-    } else {
-      return turn.wasCalledOff();
+      callOuts().callOut(request, turn);
     }
     return true;
   }
@@ -446,6 +444,7 @@ final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   void abandoned() {
     stopWaiting();
     if (!activation.isClosed()) {
+      live.discardInstance();
       live.emptyCache(tenancy.lastAppliedBatch());
       phase = Phase.READY;
       if (savedState != null) {
@@ -492,11 +491,6 @@ final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     Outcome outcome = isStep ? CallOuts.withinOneCommit(turn, ran) : ran;
     if (calls != null && callOuts().checksThrow(calls, turn, outcome)) {
       return;
-    } else if (!request.isOrdinary()
-        && SenderCheck.wouldShowIdsOfAFreeKey(request, turn, outcome)) {
-      live.discardInstance();
-      request.abandonAttempt();
-      request.setDecoyKey(RandomIds.newKey());
     } else if (calls != null) {
       callOuts().commitAfterVotes(calls, turn, outcome);
     } else if (turn.writeCount() > StagedWrites.WRITES_PER_SLICE
@@ -553,7 +547,7 @@ final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (outcome instanceof Outcome.Harmed harm && !(request.work instanceof Work.QueryDatabase)) {
       activation.strike(harm, turn);
     }
-    if (!hasReturned && !mayKeepInstanceAfter(request, outcome)) {
+    if (!hasReturned && !instanceOutlives(request, ran, outcome)) {
       live.discardInstance();
     }
     if (request.call.getOrigin().hasCallNumber()) {
@@ -575,8 +569,20 @@ final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         outcome);
   }
 
-  private boolean mayKeepInstanceAfter(Request request, Outcome failure) {
-    return request.calls() == null && live.instance() != null && live.instance().outlives(failure);
+  /**
+   * Whether the instance goes on although its turn is not saved. A refusal that has changed nothing
+   * must not let one client end everybody's sockets, or make a room load its document again.
+   */
+  private boolean instanceOutlives(Request request, Turn ran, Outcome failure) {
+    HostedType type = request.hostedType();
+    if (request.calls() != null || live.instance() == null || live.instance().isLost()) {
+      return false;
+    } else if (!ran.hasRunCode()) {
+      return type.keepsInstance || type.code.isYjsRoom();
+    }
+    boolean isRefusal =
+        failure instanceof Outcome.Rejected || failure instanceof Outcome.BadArguments;
+    return type.keepsInstance && isRefusal && !ran.hasChanged();
   }
 
   /**

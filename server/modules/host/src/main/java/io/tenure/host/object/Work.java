@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.alarms.StepAlarms;
+import io.tenure.host.idempotency.StrangersKeys;
 import io.tenure.host.idempotency.UsualSpelling;
 import io.tenure.host.outbox.DeadLetterRows;
 import io.tenure.host.outbox.DeadLetterWork;
@@ -106,7 +107,7 @@ public sealed interface Work {
   }
 
   /** The same, for an independent call that may write, be it the turn's own or a callee's. */
-  default Outcome refusalOfIndependentCalls(Request request) {
+  default Outcome refusalOfIndependentCalls() {
     return null;
   }
 
@@ -120,6 +121,10 @@ public sealed interface Work {
 
   /** The keys from which those of its independent calls follow. */
   default TurnKeys independentKeys(Request request) {
+    String ofSender = StrangersKeys.keyOfSender(request);
+    if (ofSender != null) {
+      return only(ofSender);
+    }
     return request.usualSpelling == null ? keys(request) : keysIn(UsualSpelling.keysOf(request));
   }
 
@@ -193,7 +198,6 @@ public sealed interface Work {
       if (mistake == null && request.isForOwnMethod()) {
         return runUnlessQuarantined(request, activation);
       } else if (mistake == null
-          && request.senderCheck == null
           && WebAccess.needsExistingObject(request)
           && !activation.live().exists(turn)) {
         return Start.answer(WebAccess.noSuchObject());
@@ -211,26 +215,6 @@ public sealed interface Work {
       return request.call.hasOrder() && mistake.getStatus() == Status.UNKNOWN_METHOD
           ? Start.recorded(mistake, request, activation)
           : Start.answer(mistake);
-    }
-
-    @Override
-    public Supplier<Outcome> code(Request request, Activation activation, Turn turn) {
-      Supplier<Outcome> code = Work.super.code(request, activation, turn);
-      SenderCheck check = request.senderCheck;
-      return check == null ? code : check.around(code, turn);
-    }
-
-    @Override
-    public Outcome refusalOfIndependentCalls(Request request) {
-      return request.senderCheck == null ? null : request.senderCheck.endAtIndependentCall();
-    }
-
-    @Override
-    public void record(
-        Request request, Activation activation, Turn turn, Outcome outcome, Reply.Builder reply) {
-      if (request.senderCheck != null && !(outcome instanceof Outcome.Unavailable)) {
-        request.senderCheck.answer(reply);
-      }
     }
   }
 
@@ -573,7 +557,7 @@ public sealed interface Work {
     }
 
     @Override
-    public Outcome refusalOfIndependentCalls(Request request) {
+    public Outcome refusalOfIndependentCalls() {
       return plan.refusalOfIndependentCalls();
     }
 

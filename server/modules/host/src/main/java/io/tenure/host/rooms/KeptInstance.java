@@ -124,15 +124,6 @@ public final class KeptInstance implements ObjectType.Instance {
   }
 
   @Override
-  public boolean outlives(Outcome failure) {
-    boolean mayBeHarmless =
-        failure instanceof Outcome.Rejected
-            || failure instanceof Outcome.BadArguments
-            || !failure.isAttempt();
-    return mayBeHarmless && !code.isLost();
-  }
-
-  @Override
   public boolean isLost() {
     return code.isLost();
   }

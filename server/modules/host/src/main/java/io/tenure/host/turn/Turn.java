@@ -97,6 +97,9 @@ public final class Turn implements TurnState {
   /** Those of the writes, events and posted items. */
   private long outputBytes;
 
+  private boolean hasRunCode;
+  private boolean hasChanged;
+
   /** To store anything in it, use {@link #rare()}. */
   private RareTurnParts rare = RareTurnParts.NONE;
 
@@ -123,6 +126,29 @@ public final class Turn implements TurnState {
       rare = new RareTurnParts();
     }
     return rare;
+  }
+
+  @Override
+  public void noteCodeRun() {
+    hasRunCode = true;
+  }
+
+  @Override
+  public void noteChange() {
+    hasRunCode = true;
+    hasChanged = true;
+  }
+
+  public boolean hasRunCode() {
+    return hasRunCode;
+  }
+
+  /**
+   * Whether the object's code has written, sent, changed a timer or broken a rule. Neither the
+   * host's own rows count, nor what only follows from the state. Plain fields cannot be seen.
+   */
+  public boolean hasChanged() {
+    return hasChanged;
   }
 
   @Override

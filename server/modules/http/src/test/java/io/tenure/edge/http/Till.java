@@ -12,16 +12,11 @@ import io.tenure.runtime.TurnState;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** Has a signed webhook beside a path that lets anybody write, and methods that take bytes. */
 public final class Till extends DurableObject {
   record Payment(String id, long cents) {}
-
-  /** Stands for anything that changes between two runs of a turn. It holds the orders' queries. */
-  static final Set<String> REFUSES_NEXT_ORDER = ConcurrentHashMap.newKeySet();
 
   private final Cell<Long> cents = cell("cents", 0L);
 
@@ -68,8 +63,8 @@ public final class Till extends DurableObject {
         return WebResponse.text(202, waiting.getMessage());
       }
     } else if (request.path().equals("/order")) {
-      if (REFUSES_NEXT_ORDER.remove(request.query())) {
-        return WebResponse.text(409, randomId());
+      if (!request.text().isEmpty()) {
+        return WebResponse.text(request.text().equals("refuse") ? 409 : 200, randomId());
       }
       object(Till.class, "other").independently().call(Till::charge, randomId());
       object(Till.class, "third")

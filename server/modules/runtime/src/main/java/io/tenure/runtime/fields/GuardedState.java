@@ -124,9 +124,14 @@ public final class GuardedState implements TurnState {
     whoMayNotWrite = isRunning ? "onClientCall" : "a constructor or a @ReadOnly method";
   }
 
-  /** Whether the code has written, emitted or sent anything, apart from SQL. */
-  public boolean hasOutput() {
-    return tally != null;
+  @Override
+  public void noteCodeRun() {
+    state.noteCodeRun();
+  }
+
+  @Override
+  public void noteChange() {
+    state.noteChange();
   }
 
   public <T> T readRawSockets(Function<RawSocketState, T> read) {
@@ -240,12 +245,20 @@ public final class GuardedState implements TurnState {
 
   @Override
   public void put(ByteString key, ByteString value) {
+    storeDeferred();
+    admitWriteOf(key, key.size() + value.size());
+    store(key, value);
+  }
+
+  private void storeDeferred() {
     if (!deferred.isEmpty()) {
       Map<ByteString, ByteString> due = deferred;
       deferred = Map.of();
-      due.forEach(this::put);
+      due.forEach(this::putDerived);
     }
-    admitWriteOf(key, key.size() + value.size());
+  }
+
+  private void store(ByteString key, ByteString value) {
     try {
       state.put(key, value);
     } catch (Error e) {
@@ -255,9 +268,9 @@ public final class GuardedState implements TurnState {
 
   /** Stores what merely follows from the state, so the turn has written no more than before. */
   public void putDerived(ByteString key, ByteString value) {
-    boolean hadWritten = hasWrittenSinceDeletion;
-    put(key, value);
-    hasWrittenSinceDeletion = hadWritten;
+    storeDeferred();
+    countWrite(key, key.size() + value.size());
+    store(key, value);
   }
 
   /** For an object that may not exist. Any stored key would bring it into being. */
@@ -438,10 +451,15 @@ public final class GuardedState implements TurnState {
   }
 
   private void admitWriteOf(ByteString key, int bytes) {
+    countWrite(key, bytes);
+    hasWrittenSinceDeletion = true;
+    state.noteChange();
+  }
+
+  private void countWrite(ByteString key, int bytes) {
     if (!writable) {
       throw remember(new Violation(whoMayNotWrite + " may not write or emit"));
     }
-    hasWrittenSinceDeletion = true;
     tally = tally != null ? tally : new WriteTally();
     TurnThread.noteOutput(bytes + Limits.WRITE_OVERHEAD_BYTES);
     if (!tally.tryToAdd(key, bytes + Limits.WRITE_OVERHEAD_BYTES)) {
@@ -454,6 +472,8 @@ public final class GuardedState implements TurnState {
   public <T extends Throwable> T remember(T thrown) {
     if (fault == null) {
       fault = thrown;
+      // The code was stopped at a point that it did not choose.
+      state.noteChange();
     }
     return thrown;
   }

@@ -22,15 +22,11 @@ final class KeptScriptObject extends ScriptObject {
   /** Null until its first turn. */
   private volatile Keepers.Keeper keeper;
 
-  private volatile boolean isLost;
   private boolean isDiscarded;
-
-  /** Whether the present run may have left something in the instance that is rolled back. */
-  private boolean isInDoubt;
 
   KeptScriptObject(ScriptType type, String object) {
     super(type, object);
-    this.timers = new Timers<>(type.environment().clock());
+    this.timers = new Timers<>(type.environment().clock(), this::noteChangeOfTimers);
   }
 
   @Override
@@ -38,28 +34,12 @@ final class KeptScriptObject extends ScriptObject {
     if (methodName.equals(ObjectType.TIMER) && timers.firstDue() == null) {
       return NO_TIMER;
     }
-    isInDoubt = false;
-    var _ = takeChangeOfTimers();
-    Outcome outcome = super.run(methodName, arguments, turnState);
-    if (isInDoubt && !(outcome instanceof Outcome.Returned)) {
-      isLost = true;
-    }
-    return outcome;
+    return super.run(methodName, arguments, turnState);
   }
 
   void setTimer(long timer, long delayMillis) {
     state().admitTimer();
     timers.set(timer, delayMillis);
-  }
-
-  @Override
-  protected boolean takeChangeOfTimers() {
-    return timers.takeChange();
-  }
-
-  @Override
-  void runThrew(boolean isSound) {
-    isInDoubt &= !isSound;
   }
 
   @Override
@@ -77,7 +57,6 @@ final class KeptScriptObject extends ScriptObject {
       return withoutWorker(method);
     }
     try {
-      isInDoubt = true;
       if (timer != null) {
         timers.clear(timer);
       }
@@ -111,7 +90,7 @@ final class KeptScriptObject extends ScriptObject {
   @Override
   public boolean isLost() {
     Keepers.Keeper own = keeper;
-    return isLost || (own != null && !own.worker.isUsable());
+    return own != null && !own.worker.isUsable();
   }
 
   @Override

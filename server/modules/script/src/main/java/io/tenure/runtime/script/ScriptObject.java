@@ -72,7 +72,6 @@ sealed class ScriptObject extends UserObject permits KeptScriptObject {
       }
     } catch (Throwable e) {
       thrown = e;
-      runThrew(leavesInstanceSound(guarded, e) && !guarded.isConstructing());
     } finally {
       if (lastInputs == null) {
         keeper = null;
@@ -82,9 +81,6 @@ sealed class ScriptObject extends UserObject permits KeptScriptObject {
     }
     return failedRun(method.failures(), arguments, guarded, thrown);
   }
-
-  /** The run has thrown. It is sound if a kept instance can go on after that. */
-  void runThrew(boolean isSound) {}
 
   /** The start of a turn's first frame, up to its arguments. */
   final Frame.Builder startOf(ScriptType.Method method, Arguments arguments) {

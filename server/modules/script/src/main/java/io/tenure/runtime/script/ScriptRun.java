@@ -87,6 +87,7 @@ final class ScriptRun {
     if (ending.equals("returned")) {
       return new Outcome.Returned(resultIn(last));
     } else if (ending.equals("disturbed")) {
+      state.noteChange();
       return Outcome.notRun(method.title() + " was cut short: " + last.text());
     } else if (ending.equals("mismatch")) {
       throw ScriptArguments.mismatchIn(last, arguments);
@@ -183,9 +184,13 @@ final class ScriptRun {
 
   private void serve(String name, Frame in, Frame.Builder answer) {
     switch (name) {
-      case "construct" -> object.constructionBegins();
+      case "construct" -> {
+        state.noteCodeRun();
+        object.constructionBegins();
+      }
       case "method" -> beginMethod();
       case "clientCall" -> {
+        state.noteCodeRun();
         state.setConstructing(false);
         state.noteClientCallHook(true);
       }
@@ -198,6 +203,7 @@ final class ScriptRun {
       case "acceptSubprotocol" -> object.acceptSubprotocol(in.text());
       case "setTimer" -> ((KeptScriptObject) object).setTimer(in.number(), in.number());
       case "clearTimer" -> ((KeptScriptObject) object).timers.clear(in.number());
+      case "changed" -> state.noteChange();
       case "flush" -> {}
       case "now" -> answer.add(object.now().toEpochMilli());
       case "config" -> answer.add(object.config(in.text(), in.flag() ? in.text() : null));
@@ -230,6 +236,7 @@ final class ScriptRun {
   }
 
   private void beginMethod() {
+    state.noteCodeRun();
     state.setConstructing(false);
     state.noteClientCallHook(false);
     if (!method.isReadOnly()) {

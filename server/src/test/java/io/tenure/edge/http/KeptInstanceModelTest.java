@@ -1,0 +1,188 @@
+package io.tenure.edge.http;
+
+import static io.tenure.edge.http.TillNode.bodyOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.api.Json;
+import io.tenure.edge.http.Tally.Change;
+import io.tenure.edge.http.Tally.Ending;
+import io.tenure.edge.http.Tally.Seen;
+import io.tenure.security.tokens.SigningKeys;
+import io.tenure.security.tokens.TokenIssuer;
+import io.tenure.security.tokens.TokenVerifier;
+import io.tenure.wire.TransactionState;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Compares a {@link Tally} with a model, under random calls, repeats, refusals and aborts. */
+class KeptInstanceModelTest {
+  private static final String TALLY = "/v1/objects/tally/x/";
+
+  private final TillNode node = new TillNode();
+  private final Set<Integer> usedKeys = new HashSet<>();
+  @TempDir Path folder;
+  private String writer;
+  private int signatures;
+
+  private long runs;
+  private long field;
+  private long written;
+  private long fired;
+  private long timers;
+
+  @BeforeEach
+  void askForTokens() throws Exception {
+    Path secret = Files.writeString(folder.resolve("secret"), "s".repeat(64));
+    SigningKeys keys = SigningKeys.inSecretFile(secret);
+    var tokens = new TokenVerifier(() -> keys, null, null);
+    var access = new AccessControl(Optional.of(tokens), Optional.empty(), ClientLimits.DEFAULTS);
+    node.node.security = new HttpSecurity(Optional.empty(), access, ClientLimits.DEFAULTS);
+    var issuer = new TokenIssuer(secret, null, null);
+    writer =
+        "Authorization: Bearer " + issuer.issue("ada", List.of("write:*/*"), Duration.ofDays(1));
+    node.post(TALLY + "open", "", writer);
+  }
+
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, 20);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anyMixOfRuns_theInstanceHoldsWhatWasSaved_andEndsOnlyIfItMust(long seed) {
+    var random = new SplittableRandom(seed);
+    List<String> steps = new ArrayList<>();
+    for (int step = 0; step < 60; step++) {
+      Change change = Change.values()[random.nextInt(Change.values().length)];
+      Ending ending = Ending.values()[random.nextInt(Ending.values().length)];
+      int way = random.nextInt(7);
+      steps.add("%d %s %s".formatted(way, change, ending));
+      switch (way) {
+        case 0, 1 -> call(change, ending);
+        case 2, 3, 4 -> deliver(step / 12, change, ending);
+        case 5 -> callInTransaction(change, /* rollsBack= */ random.nextBoolean());
+        default -> callInTransactionThatIsAbortedAfterItsVote(change);
+      }
+      if (step % 6 == 5) {
+        node.node.loop.runFor(Duration.ofSeconds(Tally.TIMER_SECONDS + 1).toMillis());
+        fired += timers;
+        timers = 0;
+      }
+
+      assertThat(seen()).as("after %s", steps).isEqualTo(new Seen(runs, field, written, fired));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SUCCESS", "REDIRECT", "ERROR", "REJECTION"})
+  void forgeryIsAnsweredWithoutAChange_theDeliveryUnderItsKeyApplies_withOtherIds(Ending ending) {
+    call(Change.TIMER, Ending.SUCCESS);
+    String forged = post(1, Change.DERIVED_COUNT, ending);
+
+    String delivered = post(1, Change.WRITE, Ending.SUCCESS);
+
+    assertThat(bodyOf(delivered)).startsWith("id ").isNotEqualTo(bodyOf(forged));
+    assertThat(seen()).as("one instance has had all three runs").isEqualTo(new Seen(3, 2, 1, 0));
+  }
+
+  /** To its host, the first request looks just like a forgery that is answered with 200. */
+  @Test
+  void deliveryChangesOnlyAField_itsRepeatWithOtherHeadersIsNotApplied_expectedToFail() {
+    post(1, Change.FIELD, Ending.SUCCESS);
+    post(1, Change.FIELD, Ending.SUCCESS);
+
+    assertThat(seen().field()).as("mended? then demand 1").isEqualTo(2);
+  }
+
+  private void call(Change change, Ending ending) {
+    String arguments = "{\"change\":\"%s\",\"ending\":\"%s\"}".formatted(change, ending);
+    node.post(TALLY + "act", arguments, writer);
+    ran(change, ending);
+  }
+
+  private void deliver(int key, Change change, Ending ending) {
+    String response = post(key, change, ending);
+    if (usedKeys.contains(key)) {
+      assertThat(response).doesNotContain("\r\nid ");
+    } else {
+      ran(change, ending);
+      if (isVisible(change) && ending.compareTo(Ending.REJECTION) < 0) {
+        usedKeys.add(key);
+      }
+    }
+  }
+
+  private String post(int key, Change change, Ending ending) {
+    return node.post(
+        "/v1/http/tally/x/hook",
+        "the same event",
+        "Idempotency-Key: event-" + key,
+        "Signature: " + ++signatures,
+        "Change: " + change,
+        "Ending: " + ending);
+  }
+
+  private void callInTransaction(Change change, boolean rollsBack) {
+    String arguments = "{\"change\":\"%s\",\"rollsBack\":%s}".formatted(change, rollsBack);
+    assertThat(node.post("/v1/objects/teller/t/tell", arguments, writer))
+        .startsWith(rollsBack ? "HTTP/1.1 409" : "HTTP/1.1 200");
+    ran(change, rollsBack ? Ending.FAILURE : Ending.SUCCESS);
+  }
+
+  /** Its root starts afresh, and then commits. */
+  private void callInTransactionThatIsAbortedAfterItsVote(Change change) {
+    node.node.forger =
+        reply -> {
+          if (reply.getTransactionState() != TransactionState.TRANSACTION_PREPARED
+              && reply.getTransactionState() != TransactionState.TRANSACTION_UNCHANGED) {
+            return reply;
+          }
+          node.node.forger = UnaryOperator.identity();
+          return reply.toBuilder()
+              .setTransactionState(TransactionState.TRANSACTION_ABORTED)
+              .build();
+        };
+    instanceEnded();
+    callInTransaction(change, /* rollsBack= */ false);
+  }
+
+  private void ran(Change change, Ending ending) {
+    if (ending == Ending.FAILURE || (ending == Ending.REJECTION && isVisible(change))) {
+      instanceEnded();
+      return;
+    }
+    runs++;
+    field += change == Change.FIELD || isVisible(change) ? 1 : 0;
+    timers += change == Change.TIMER ? 1 : 0;
+    written += change == Change.WRITE ? 1 : 0;
+  }
+
+  private static boolean isVisible(Change change) {
+    return change == Change.TIMER || change == Change.WRITE;
+  }
+
+  private void instanceEnded() {
+    runs = 0;
+    field = 0;
+    timers = 0;
+  }
+
+  private Seen seen() {
+    return Json.parse(bodyOf(node.post(TALLY + "seen", "", writer))).as(Seen.class);
+  }
+}

@@ -1,0 +1,99 @@
+package io.tenure.edge.http;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tenure.api.Cell;
+import io.tenure.api.DurableMap;
+import io.tenure.api.DurableObject;
+import io.tenure.api.KeepsInstance;
+import io.tenure.api.Public;
+import io.tenure.api.ReadOnly;
+import io.tenure.api.Rejected;
+import io.tenure.api.WebRequest;
+import io.tenure.api.WebResponse;
+
+/** A kept instance that changes what it is told to, and then ends its run as it is told to. */
+@KeepsInstance
+public final class Tally extends DurableObject {
+  static final int TIMER_SECONDS = 30;
+
+  /** All from FIELD on add one to the field. */
+  public enum Change {
+    NOTHING,
+    DERIVED_COUNT,
+    FIELD,
+    TIMER,
+    WRITE
+  }
+
+  public enum Ending {
+    SUCCESS,
+    REDIRECT,
+    ERROR,
+    REJECTION,
+    FAILURE
+  }
+
+  /** Its two counts of runs show whether code has run, and whether the instance is the same. */
+  public record Seen(long runs, long field, long written, long fired) {}
+
+  private final Cell<Long> written = cell("written", 0L);
+  private final Cell<Long> fired = cell("fired", 0L);
+  private final DurableMap<Long> entries = map("entries", Long.class);
+  private long runs;
+  private long field;
+
+  public Tally() {
+    // A constructor's timer is no change of the turn that happens to construct it.
+    var _ = turnScheduler().schedule(() -> {}, Integer.MAX_VALUE, SECONDS);
+  }
+
+  public void open() {
+    entries.put("first", 1L);
+  }
+
+  public int act(Change change, Ending ending) {
+    runs++;
+    field += change.compareTo(Change.FIELD) >= 0 ? 1 : 0;
+    switch (change) {
+      case NOTHING, FIELD -> {}
+      case DERIVED_COUNT -> entries.size();
+      case TIMER -> {
+        var _ = turnScheduler().schedule(() -> fired.update(n -> n + 1), TIMER_SECONDS, SECONDS);
+      }
+      case WRITE -> written.update(n -> n + 1);
+    }
+    return switch (ending) {
+      case SUCCESS -> 200;
+      case REDIRECT -> 302;
+      case ERROR -> 401;
+      case REJECTION -> throw new Rejected("no");
+      case FAILURE -> throw new IllegalStateException("as asked");
+    };
+  }
+
+  /** The headers say what to do, as a signature would. */
+  @Override
+  @Public
+  protected WebResponse onRequest(WebRequest request) {
+    String id = randomId();
+    Change change = Change.valueOf(request.header("Change").orElseThrow());
+    return WebResponse.text(
+        act(change, Ending.valueOf(request.header("Ending").orElseThrow())), "id " + id);
+  }
+
+  @ReadOnly
+  public Seen seen() {
+    return new Seen(runs, field, written.get(), fired.get());
+  }
+
+  /** Calls the tally "x" as a part of its own turn. */
+  public static final class Teller extends DurableObject {
+    public void tell(Change change, boolean rollsBack) {
+      object(Tally.class, "x").call(Tally::act, change, Ending.SUCCESS);
+      if (rollsBack) {
+        throw new Rejected("no");
+      }
+    }
+  }
+}
