@@ -38,10 +38,7 @@ export abstract class YjsRoom extends DurableObject<never> {
     if (typeof yjs?.Doc !== "function") {
       throw refusal('pass the package to document(), as from: import * as Y from "yjs"');
     }
-    if (this.#copy === undefined || this.#copy.isOutdated()) {
-      this.#copy?.retire();
-      this.#copy = new YjsCopy(this.#owner, yjs as YjsModule<YjsDoc>);
-    }
+    this.#copy ??= new YjsCopy(this.#owner, yjs as YjsModule<YjsDoc>);
     this.#copy.catchUp();
     return this.#copy.doc as Doc;
   }
@@ -59,6 +56,7 @@ export abstract class YjsRoom extends DurableObject<never> {
 
   protected override deleteObject(): void {
     this.#copy?.retire();
+    this.#copy = undefined;
     super.deleteObject();
   }
 }

@@ -2,7 +2,7 @@ import { Rejected } from "tenure-objects";
 import { setUpTenure } from "tenure-objects/testing";
 import { expect, test } from "vitest";
 import * as Y from "yjs";
-import type { Board, Note, Sheet } from "./notebook/src/index.js";
+import type { Board, Note, PoliteSheet, Sheet } from "./notebook/src/index.js";
 
 const tenure = setUpTenure({ folder: "test/notebook" });
 const sheet = tenure.object<Sheet>("sheet", "one");
@@ -156,4 +156,23 @@ test("a read tidies no format marks away", async () => {
 
     expect(await sheet.call("notes")).toBe("plain");
   }
+});
+
+test("a kept room's text follows the edits after a refusal, and lacks a refused one", async () => {
+  const polite = tenure.object<PoliteSheet>("polite-sheet", "one");
+  const [socket, editor] = [await polite.connect(), new Y.Doc()];
+  const type = (text: string) =>
+    socket.sendYjsUpdate(updateOf(editor, (notes) => notes.insert(notes.length, text)));
+
+  await expect(polite.call("refuse")).rejects.toThrow("refusal 1");
+  await type("one");
+  await expect(polite.call("refuse")).rejects.toThrow("refusal 2");
+  await expect((await polite.connect()).sendYjsUpdate(typing("rude"))).rejects.toThrow("language");
+  expect(await polite.call("notes")).toBe("one");
+  const gap = updateOf(editor, (notes) => notes.insert(3, " two"));
+  const update = updateOf(editor, (notes) => notes.insert(7, " three"));
+  await expect(polite.call("paste", { update })).rejects.toThrow("that the room lacks");
+  await socket.sendYjsUpdate(gap);
+
+  expect(await polite.call("notes")).toBe("one two");
 });

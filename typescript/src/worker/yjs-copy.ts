@@ -32,8 +32,6 @@ export class YjsCopy {
   /** How far it has got, as the host has said. The first field is the room's last event. */
   #position: string[] = [];
 
-  /** The last turn that has changed it. */
-  #changedIn: Turn | undefined;
   #isRetired = false;
 
   constructor(
@@ -56,14 +54,10 @@ export class YjsCopy {
     if (author !== undefined) {
       this.doc.clientID = Number(author);
     }
-    owner.beforeMethod = () => this.isOutdated() || this.catchUp();
+    owner.beforeMethod = () => this.#isRetired || this.catchUp();
   }
 
-  /** It may hold what was rolled back, since a kept instance outlives a turn that it has rejected. */
-  isOutdated(): boolean {
-    return this.#isRetired || this.#changedIn?.failure !== undefined;
-  }
-
+  /** The room is being deleted. */
   retire(): void {
     this.#isRetired = true;
   }
@@ -84,14 +78,14 @@ export class YjsCopy {
   /** Yjs puts aside what rests on something missing. Only this copy would ever have that. */
   #refuseGaps(): void {
     if (this.doc.store.pendingStructs || this.doc.store.pendingDs) {
-      this.retire();
+      turnOf(this.owner).tell("changed");
       throw failTurn(new Rejected("bad_update", "an update rests on another that the room lacks"));
     }
   }
 
   #save(update: Uint8Array): void {
     const turn = turnOf(this.owner);
-    if (this.isOutdated()) {
+    if (this.#isRetired) {
       throw refusal("this Y.Doc is no longer the room's; call this.document(Y) again");
     }
     const base64 = Buffer.from(update).toString("base64");
@@ -100,7 +94,6 @@ export class YjsCopy {
 
   #reach(position: string[], turn: Turn): void {
     this.#position = position;
-    this.#changedIn = turn;
     turn.lastEvent = Number(position[0]);
   }
 }

@@ -165,3 +165,19 @@ export class Board extends YjsRoom {
     return this.#editsOfPeers;
   }
 }
+
+/** Judges each change by the text that it holds in a field. */
+@keepsInstance()
+export class PoliteSheet extends Sheet {
+  #refusals = 0;
+
+  protected override onEdit() {
+    if (this.notes().includes("rude")) {
+      throw new Rejected("mind your language");
+    }
+  }
+
+  refuse() {
+    throw new Rejected(`refusal ${++this.#refusals}`);
+  }
+}

@@ -13,8 +13,8 @@ import java.lang.annotation.Target;
  * running again on a new instance.
  *
  * <p>The instance is still replaced when the object sleeps or changes its owner, and after a run
- * that is thrown away: one that fails, is rejected after it has written something, or calls another
- * object. Its timers end with it.
+ * that is thrown away: one that fails, is rejected after it has written something or changed a
+ * timer, or calls another object. Its timers end with it.
  */
 @Documented
 @Inherited

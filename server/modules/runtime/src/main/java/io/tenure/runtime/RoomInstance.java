@@ -63,9 +63,10 @@ public final class RoomInstance implements ObjectType.Instance {
     } else if (mustWait) {
       isInEditHook = false;
       waitingEdit = it -> document.serve(call, arguments, it, /* takesNews= */ true).outcome();
+    } else {
+      // The instance is about to see an edit that its refusal would roll back.
+      state.noteChange();
     }
-    // The instance is about to see an edit that its refusal would roll back.
-    state.noteChange();
     var ofEditor =
         new Arguments(
             ByteString.EMPTY, /* fromQuery= */ false, arguments.caller(), arguments.socket());
