@@ -18,7 +18,7 @@ let lastNumber = 2 ** 48;
 const waiting = new Map<number, Timer>();
 
 /** What code gets in place of Node's `Timeout` or `Immediate`. */
-class Timer {
+export class Timer {
   readonly number = ++lastNumber;
   isCleared = false;
   realTimer: NodeJS.Timeout | undefined;

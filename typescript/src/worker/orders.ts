@@ -77,6 +77,7 @@ function admitEdit(turn: Turn): boolean {
 
 function invoke(method: string, turn: Turn, instance: Instance, args: unknown[]): unknown {
   turn.owner.beforeMethod?.();
+  turn.beforeMethod?.();
   return method === TIMER ? turn.owner.timers!.run(args[0] as number) : instance[method]!(...args);
 }
 

@@ -8,12 +8,14 @@ import { requireKnownHooks } from "./agreement.js";
 import { argumentsOf } from "./arguments.js";
 import { runBatch } from "./batch.js";
 import { endingFor, traceOf } from "./failures.js";
+import { FieldSnapshot } from "./field-snapshot.js";
 import { type Field, fromHost, quit, toHost } from "./frames.js";
 import { isBloated, setInLeftover } from "./guard.js";
 import { InstanceTimers } from "./instance-timers.js";
 import { dropLastingInstances, type Kept, KeptInstances, lastingInstances } from "./instances.js";
 import * as leftovers from "./leftovers.js";
 import { argumentsFor, carryOut, isPromise, methodIn } from "./orders.js";
+import { noteLoweredFields } from "./private-fields.js";
 import { types } from "./registry.js";
 import { turns } from "./running.js";
 import { MOST_MILLIS_AFTER_FAILURE, type Owner, Turn } from "./turn.js";
@@ -29,6 +31,7 @@ interface Run {
   result: Field[];
   /** Its instance was spoiled while it ran, so it counts for nothing and may be repeated. */
   isDisturbed?: boolean;
+  fieldsBefore?: FieldSnapshot;
   hurrying?: NodeJS.Timeout;
 }
 
@@ -142,6 +145,9 @@ function start(request: string[]): void {
     try {
       const args = argumentsFor(type, method, reading, json);
       const { instance } = kept ?? construct(run);
+      if (turn.watchesFields()) {
+        turn.beforeMethod = () => (run.fieldsBefore = new FieldSnapshot(instance, owner));
+      }
       const result = carryOut(order, turn, instance, args);
       if (isPromise(result)) {
         owner.timers?.beginAwaiting();
@@ -155,7 +161,9 @@ function start(request: string[]): void {
 
 function construct({ turn, type, number }: Run): Kept {
   const { objectClass, description } = types.named(type)!;
-  const [instance, hasUsedHost] = turn.construct(objectClass);
+  const [instance, hasUsedHost] = description.keepsInstance
+    ? noteLoweredFields(() => turn.construct(objectClass))
+    : turn.construct(objectClass);
   requireKnownHooks(instance, description);
   const kept = { instance: instance as Kept["instance"], owner: turn.owner, number };
   if (description.keepsInstance) {
@@ -231,7 +239,7 @@ function skipWaitsOfFailedRuns(): void {
 /** The host hears of the end only after the promises that are due, so their time is the turn's. */
 function close(run: Run): void {
   if (run.turn.isOpen) {
-    handOverTimers(run.turn);
+    reportOnInstance(run);
     run.turn.isOpen = false;
     clearInterval(run.hurrying);
     run.isDisturbed = run.hasKeptInstance && run.turn.owner.isSpoiled === true;
@@ -242,9 +250,12 @@ function close(run: Run): void {
   }
 }
 
-function handOverTimers(turn: Turn): void {
+function reportOnInstance({ turn, fieldsBefore }: Run): void {
   try {
     turn.owner.timers?.handOver(turn);
+    if (!turn.failure && fieldsBefore?.isOutdated()) {
+      turn.tell("changedFields");
+    }
   } catch (error) {
     turn.fail(error);
   }

@@ -26,6 +26,9 @@ const MOST_HELD_BYTES = 256 * 1024;
 /** The host treats the list of open raw sockets as a field of this name. */
 const OPEN_SOCKETS = "s";
 
+/** An input that is no field. */
+const WATCH_FIELDS = "!";
+
 /** How long code may go on catching its run's failure, as a loop that retries a call does. */
 export const MOST_MILLIS_AFTER_FAILURE = 200;
 
@@ -42,6 +45,9 @@ export class Turn {
 
   /** Is called whenever the run is failed. */
   onFailure: (() => void) | undefined;
+
+  /** Is called once the instance is up to date, just before its method. */
+  beforeMethod: (() => void) | undefined;
 
   /** Whether an exchange with the host was left half done. */
   isTorn = false;
@@ -77,6 +83,11 @@ export class Turn {
     for (let at = 1; at < inputs.length; at += 2) {
       this.#texts.set(inputs[at]!, inputs[at + 1]!);
     }
+  }
+
+  /** Whether the host has to know if the method changes its instance's plain fields. */
+  watchesFields(): boolean {
+    return this.#texts.has(WATCH_FIELDS);
   }
 
   /** The inputs of the object's next turn, if this one is saved. */

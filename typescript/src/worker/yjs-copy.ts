@@ -27,6 +27,8 @@ export interface YjsModule<Doc extends YjsDoc> {
  * without this process. So the copy catches up before each method, and sends each change at once.
  */
 export class YjsCopy {
+  static readonly #docs = new WeakSet<object>();
+
   readonly doc: YjsDoc;
 
   /** How far it has got, as the host has said. The first field is the room's last event. */
@@ -39,6 +41,7 @@ export class YjsCopy {
     private readonly yjs: YjsModule<YjsDoc>,
   ) {
     this.doc = new yjs.Doc();
+    YjsCopy.#docs.add(this.doc);
     this.doc.on("update", (update, origin) => origin === this || this.#save(update));
     this.doc.on("afterTransaction", (transaction) => {
       if (transaction.origin === this) {
@@ -55,6 +58,13 @@ export class YjsCopy {
       this.doc.clientID = Number(author);
     }
     owner.beforeMethod = () => this.#isRetired || this.catchUp();
+  }
+
+  /** Whether this is a room's document, or one of its shared types. */
+  static holds(value: object): boolean {
+    const doc = Object.getOwnPropertyDescriptor(value, "doc")?.value as object;
+    const isShared = Object.hasOwn(value, "_item") && YjsCopy.#docs.has(doc);
+    return isShared || YjsCopy.#docs.has(value);
   }
 
   /** The room is being deleted. */

@@ -100,13 +100,24 @@ class KeptInstanceModelTest {
     assertThat(seen()).as("one instance has had all three runs").isEqualTo(new Seen(3, 2, 1, 0));
   }
 
-  /** To its host, the first request looks just like a forgery that is answered with 200. */
   @Test
-  void deliveryChangesOnlyAField_itsRepeatWithOtherHeadersIsNotApplied_expectedToFail() {
-    post(1, Change.FIELD, Ending.SUCCESS);
+  void deliveryChangesOnlyAField_itsRepeatWithOtherHeadersIsNotApplied() {
     post(1, Change.FIELD, Ending.SUCCESS);
 
-    assertThat(seen().field()).as("mended? then demand 1").isEqualTo(2);
+    assertThat(post(1, Change.FIELD, Ending.SUCCESS)).startsWith("HTTP/1.1 200");
+    assertThat(seen().field()).isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NOTHING", "FIELD", "TIMER"})
+  void handlerOnlyCallsAKeptInstance_itsKeyIsUsedIfThatHasChanged(Change change) {
+    node.post("/v1/objects/teller/t/open", "", writer);
+    for (String signature : List.of("first", "second")) {
+      node.post(
+          "/v1/http/teller/t/hook", change.name(), "Idempotency-Key: e", "Signature: " + signature);
+    }
+
+    assertThat(seen().runs()).isEqualTo(change == Change.NOTHING ? 2 : 1);
   }
 
   private void call(Change change, Ending ending) {
@@ -121,7 +132,8 @@ class KeptInstanceModelTest {
       assertThat(response).doesNotContain("\r\nid ");
     } else {
       ran(change, ending);
-      if (isVisible(change) && ending.compareTo(Ending.REJECTION) < 0) {
+      Ending firstUnapplied = isVisible(change) ? Ending.REJECTION : Ending.ERROR;
+      if (change.compareTo(Change.FIELD) >= 0 && ending.compareTo(firstUnapplied) < 0) {
         usedKeys.add(key);
       }
     }

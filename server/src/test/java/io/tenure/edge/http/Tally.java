@@ -11,6 +11,10 @@ import io.tenure.api.ReadOnly;
 import io.tenure.api.Rejected;
 import io.tenure.api.WebRequest;
 import io.tenure.api.WebResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /** A kept instance that changes what it is told to, and then ends its run as it is told to. */
 @KeepsInstance
@@ -34,14 +38,16 @@ public final class Tally extends DurableObject {
     FAILURE
   }
 
-  /** Its two counts of runs show whether code has run, and whether the instance is the same. */
+  /** The count of runs shows whether code has run, and whether the instance is the same. */
   public record Seen(long runs, long field, long written, long fired) {}
 
   private final Cell<Long> written = cell("written", 0L);
   private final Cell<Long> fired = cell("fired", 0L);
   private final DurableMap<Long> entries = map("entries", Long.class);
-  private long runs;
-  private long field;
+  private final Map<String, List<Change>> gathered = Map.of("all", new ArrayList<>());
+
+  /** It counts runs where no snapshot of the fields can see that. */
+  private final AtomicIntegerArray runs = new AtomicIntegerArray(1);
 
   public Tally() {
     // A constructor's timer is no change of the turn that happens to construct it.
@@ -53,8 +59,10 @@ public final class Tally extends DurableObject {
   }
 
   public int act(Change change, Ending ending) {
-    runs++;
-    field += change.compareTo(Change.FIELD) >= 0 ? 1 : 0;
+    runs.incrementAndGet(0);
+    if (change.compareTo(Change.FIELD) >= 0) {
+      gathered.get("all").add(change);
+    }
     switch (change) {
       case NOTHING, FIELD -> {}
       case DERIVED_COUNT -> entries.size();
@@ -84,11 +92,22 @@ public final class Tally extends DurableObject {
 
   @ReadOnly
   public Seen seen() {
-    return new Seen(runs, field, written.get(), fired.get());
+    return new Seen(runs.get(0), gathered.get("all").size(), written.get(), fired.get());
   }
 
   /** Calls the tally "x" as a part of its own turn. */
   public static final class Teller extends DurableObject {
+    public void open() {
+      emit("open");
+    }
+
+    @Override
+    @Public
+    protected WebResponse onRequest(WebRequest request) {
+      tell(Change.valueOf(request.text()), /* rollsBack= */ false);
+      return WebResponse.empty(200);
+    }
+
     public void tell(Change change, boolean rollsBack) {
       object(Tally.class, "x").call(Tally::act, change, Ending.SUCCESS);
       if (rollsBack) {

@@ -46,11 +46,15 @@ sealed class JavaObject extends UserObject permits KeptJavaObject {
       } else if (methodName.equals(WebCalls.READ)) {
         guarded.noteGet();
       }
+      FieldSnapshot before = guarded.watchesFields() ? new FieldSnapshot(target) : null;
       var returned =
           new Outcome.Returned(
               admitsNoEdit(methodName, guarded)
                   ? ByteString.EMPTY
                   : method.invoke(receiverOf(methodName), values, arguments));
+      if (before != null && !before.isSameAs(new FieldSnapshot(target))) {
+        guarded.noteChangeOfFields();
+      }
       if (guarded.fault() == null) {
         saveSql();
         return returned;

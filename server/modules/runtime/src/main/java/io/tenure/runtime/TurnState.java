@@ -102,6 +102,13 @@ public interface TurnState {
    */
   default void noteChange() {}
 
+  /** Whether the host has to know if a run that returns has changed its instance's fields. */
+  default boolean watchesFields() {
+    return false;
+  }
+
+  default void noteChangeOfFields() {}
+
   /** Has an effect write a response. Returns false unless this turn has started it. */
   default boolean streamEffect(String key) {
     return false;

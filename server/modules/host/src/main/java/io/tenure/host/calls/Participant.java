@@ -153,7 +153,9 @@ public final class Participant {
     }
     assert isHeldBy(origin.getTransaction().getId()) && !isPrepared();
     boolean isMarked =
-        turn.hasChanged() || (!lock.steps.isEmpty() && lock.steps.getLast().isMarked);
+        turn.hasChanged()
+            || turn.hasChangedFields()
+            || (!lock.steps.isEmpty() && lock.steps.getLast().isMarked);
     var step = new Step(activation.nextId(), changes, isMarked);
     lock.steps.add(step);
     lock.heardNanos = context.nanoTime();

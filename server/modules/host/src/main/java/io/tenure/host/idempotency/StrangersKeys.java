@@ -1,6 +1,7 @@
 package io.tenure.host.idempotency;
 
 import io.tenure.host.reply.Replies;
+import io.tenure.host.turn.Turn;
 import io.tenure.payload.WebAnswer;
 import io.tenure.payload.WebCalls;
 import io.tenure.wire.Call;
@@ -20,8 +21,8 @@ import io.tenure.wire.Status;
  * up its key, and no repeat runs. One with other headers may be a stranger's, and learns only that
  * the first has succeeded.
  *
- * <p>A change of plain fields alone cannot be seen. If a kept instance's every success counted as
- * one, a handler that answers a forgery with 200 would let a stranger use up the key.
+ * <p>A kept instance's fields count too, unless it answers with 400 or above. They are compared,
+ * since a success alone shows nothing: a handler may answer a forgery with 200.
  */
 public final class StrangersKeys {
   private static final String WITHHELD =
@@ -40,18 +41,27 @@ public final class StrangersKeys {
   }
 
   /** What is stored in place of the ordinary record of such a call. */
-  public static KeyRecord recordOf(Call call, KeyRecord ordinary, boolean hasChanges) {
+  public static KeyRecord recordOf(Call call, KeyRecord ordinary, Turn turn) {
     if (Keys.leavesKeyFree(ordinary.getStatus())) {
       return ordinary;
     }
     KeyRecord.Builder record =
         ordinary.toBuilder()
             .setHeadersFingerprint(WebCalls.fingerprintOfHeaders(call.getArguments()));
-    boolean hasApplied = ordinary.getStatus() == Status.OK && hasChanges;
-    if (!hasApplied && !ordinary.getMayHaveChangedOthers()) {
+    if (!hasApplied(ordinary, turn) && !ordinary.getMayHaveChangedOthers()) {
       record.setAnsweredStatus(ordinary.getStatus()).setStatus(Status.BAD_REQUEST);
     }
     return record.build();
+  }
+
+  /** Whether the turn with this outcome has changed anything. */
+  public static boolean hasApplied(KeyRecord outcome, Turn turn) {
+    return outcome.getStatus() == Status.OK
+        && (turn.hasChanged()
+            || (turn.hasChangedFields()
+                && WebCalls.answerIn(outcome.getValue())
+                    .filter(answer -> answer.getStatus() < 400)
+                    .isPresent()));
   }
 
   /** Whether the record was made for this call, with these very headers. */

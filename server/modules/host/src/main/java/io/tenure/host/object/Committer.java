@@ -119,12 +119,12 @@ record Committer(Tenancy tenancy) {
     if (call.getIsKeyGuessable()) {
       if (request.earlierAttempt().getMayHaveChangedOthers()
           && request.calls() == null
-          && !turn.hasChanged()
+          && !StrangersKeys.hasApplied(ordinary.toRecord(), turn)
           && !StrangersKeys.isOfFirstSender(request)) {
         // It may be a stranger's, who must not end the half-done turn of the key's real sender.
         return null;
       }
-      record = KeyDraft.of(StrangersKeys.recordOf(call, ordinary.toRecord(), turn.hasChanged()));
+      record = KeyDraft.of(StrangersKeys.recordOf(call, ordinary.toRecord(), turn));
     } else if (Fingerprints.hasRawBody(call)) {
       record.rest().setJsonFingerprint(Fingerprints.asJson(request));
     }

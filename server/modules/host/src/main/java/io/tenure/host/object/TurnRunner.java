@@ -317,6 +317,12 @@ final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (allowance.stage() > 0) {
       turn.setOutboxAllowance(allowance, activation.isOutboxAtStandstill());
     }
+    if (request.hostedType().keepsInstance
+        && !request.isReadOnly()
+        && (request.call.getIsKeyGuessable() || request.work instanceof Work.Step)) {
+      // Whether it uses up a stranger's key, or its root does, may depend on them alone.
+      turn.watchFields();
+    }
     if (request.calls() != null) {
       turn.replay(request.calls().journal());
     } else if (request.work instanceof Work.Step) {

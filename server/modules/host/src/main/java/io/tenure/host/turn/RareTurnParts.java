@@ -37,6 +37,8 @@ final class RareTurnParts {
   /** Null until the code cancels an effect. */
   Cancellations cancellations;
 
+  boolean watchesFields;
+  boolean hasChangedFields;
   boolean isStep;
   boolean deletesObject;
   long skipsEventsThrough;

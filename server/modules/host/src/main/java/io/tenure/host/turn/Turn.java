@@ -145,10 +145,29 @@ public final class Turn implements TurnState {
 
   /**
    * Whether the object's code has written, sent, changed a timer or broken a rule. Neither the
-   * host's own rows count, nor what only follows from the state. Plain fields cannot be seen.
+   * host's own rows count, nor what only follows from the state.
    */
   public boolean hasChanged() {
     return hasChanged;
+  }
+
+  public void watchFields() {
+    rare().watchesFields = true;
+  }
+
+  @Override
+  public boolean watchesFields() {
+    return rare.watchesFields;
+  }
+
+  @Override
+  public void noteChangeOfFields() {
+    rare().hasChangedFields = true;
+  }
+
+  /** False unless they were {@linkplain #watchFields watched}. */
+  public boolean hasChangedFields() {
+    return rare.hasChangedFields;
   }
 
   @Override

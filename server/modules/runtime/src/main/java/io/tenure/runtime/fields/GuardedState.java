@@ -134,6 +134,16 @@ public final class GuardedState implements TurnState {
     state.noteChange();
   }
 
+  @Override
+  public boolean watchesFields() {
+    return state.watchesFields();
+  }
+
+  @Override
+  public void noteChangeOfFields() {
+    state.noteChangeOfFields();
+  }
+
   public <T> T readRawSockets(Function<RawSocketState, T> read) {
     try {
       return read.apply(state.rawSockets());

@@ -14,6 +14,9 @@ import java.io.IOException;
 final class KeptScriptObject extends ScriptObject {
   private static final Outcome NO_TIMER = new Outcome.Returned(ByteString.copyFromUtf8("null"));
 
+  /** It comes as one more input, which the worker in an earlier release's bundle passes over. */
+  private static final String WATCH_FIELDS = "!";
+
   /** By the numbers that the worker has given them. */
   final Timers<Long> timers;
 
@@ -52,6 +55,9 @@ final class KeptScriptObject extends ScriptObject {
       start.add("strict").add(timer);
     }
     start.add(name()).add(number).add(fields().inputs());
+    if (state().watchesFields()) {
+      start.add(WATCH_FIELDS).add("");
+    }
     Keepers.Keeper own = keeper != null ? keeper : settle(type().keepers.assign());
     if (own == null || !own.take()) {
       return withoutWorker(method);
