@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
  * recording are one turn, so no two versions can both be accepted without having been compared.
  */
 final class RecordedShapes {
-  private static final ByteString ROW = ByteString.copyFromUtf8("~shapes");
+  static final ByteString ROW = ByteString.copyFromUtf8("~shapes");
 
   /** A host shortens a refusal that is much longer. */
   private static final int MOST_NAMED = 2;
@@ -57,11 +57,15 @@ final class RecordedShapes {
   /** Each name is that of a type, or the label of a place. */
   void forget(List<String> names) {
     for (String name : names) {
-      if (history.entries().stream().noneMatch(it -> isAmong(it, List.of(name)))) {
+      if (!has(name)) {
         throw new CodeRefused("the cluster has recorded no shape of " + name);
       }
     }
     save(history.without(it -> isAmong(it, names)));
+  }
+
+  boolean has(String name) {
+    return history.entries().stream().anyMatch(it -> isAmong(it, List.of(name)));
   }
 
   private static boolean mayHaveValues(Written earlier, ShapeOffer offer) {
