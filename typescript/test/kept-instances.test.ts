@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
 import { setUpTenure } from "tenure-objects/testing";
-import { type Change, type Ending, Tally, Teller } from "./rooms/src/index.js";
+import { Batcher, type Change, type Ending, Tally, Teller } from "./rooms/src/index.js";
 
 const tenure = setUpTenure({ folder: "test/rooms" });
 
@@ -43,4 +43,16 @@ test.each([1, 2, 3, 4, 5, 6])(
     }
   },
   30_000,
+);
+
+test.for([false, true])(
+  "a timer's callback awaits a hash, and is saved whole (%s)",
+  async (sleeps) => {
+    const batcher = tenure.object(Batcher, "x");
+    await batcher.call("hashLater", { sleeps });
+
+    await tenure.advance(20);
+
+    expect(await batcher.call("ticks")).toBe(2);
+  },
 );

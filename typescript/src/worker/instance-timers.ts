@@ -26,7 +26,7 @@ export class Timer {
 
   constructor(
     readonly owner: InstanceTimers,
-    readonly callback: () => void,
+    readonly callback: () => unknown,
     readonly delayMillis: number,
     readonly repeats: boolean,
   ) {}
@@ -67,6 +67,7 @@ export class InstanceTimers {
   readonly #all = new Set<Timer>();
   /** Those that have been started or stopped since the host was last told. */
   readonly #changed = new Set<Timer>();
+  readonly #unfinished = new Set<Promise<unknown>>();
   #isAwaiting = false;
   /** The turn that has constructed the instance can await these too. */
   readonly #ofConstructor = new Set<Timer>();
@@ -97,8 +98,18 @@ export class InstanceTimers {
       } else {
         this.stop(timer);
       }
-      timer.callback();
+      const result = timer.callback();
+      if (result instanceof Promise) {
+        // Its rejection stays unhandled, and so fails the turn in which it comes.
+        const ending: Promise<unknown> = result.finally(() => this.#unfinished.delete(ending));
+        this.#unfinished.add(ending);
+      }
     }
+  }
+
+  /** Undefined unless a timer's async callback is yet to end. It may span several turns. */
+  callbacksEnded(): Promise<unknown> | undefined {
+    return this.#unfinished.size === 0 ? undefined : Promise.all(this.#unfinished);
   }
 
   /** The running turn has returned a promise. */
@@ -161,7 +172,7 @@ export function replaceTimerFunctions(): void {
         return set();
       }
       const delayMillis = name === "setImmediate" ? 0 : delayIn(rest.shift());
-      const run = () => void callback.apply(timer, rest);
+      const run = (): unknown => callback.apply(timer, rest);
       const timer: Timer = new Timer(timers, run, delayMillis, name === "setInterval");
       timers.start(timer);
       return timer;

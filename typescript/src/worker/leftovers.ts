@@ -122,6 +122,17 @@ export function hasEverKeptTimer(): boolean {
   return hasKeptTimer;
 }
 
+/** Whether the turn has started work beside its promises and timers, as in Node's thread pool. */
+export function hasStartedOtherWork(): boolean {
+  return hasOpenedOthers;
+}
+
+/** Whether nothing but such work keeps Node's event loop going. */
+export function isLoopOtherwiseIdle(): boolean {
+  const lasting = process.getActiveResourcesInfo().filter((kind) => !/Req|Immediate/.test(kind));
+  return lasting.length === 0;
+}
+
 /** Whether the turn has left something open that only the end of the process would close. */
 export function hasLeftSomethingOpen(): boolean {
   const hasLeft = hasOpenedOthers && countResources() > usualResources;

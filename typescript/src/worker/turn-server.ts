@@ -31,6 +31,8 @@ interface Run {
   result: Field[];
   /** Its instance was spoiled while it ran, so it counts for nothing and may be repeated. */
   isDisturbed?: boolean;
+  /** Its method has returned, and it lasts until the work that its code has started is done. */
+  hasReturned?: boolean;
   fieldsBefore?: FieldSnapshot;
   hurrying?: NodeJS.Timeout;
 }
@@ -48,7 +50,11 @@ export function serveTurns(): void {
 }
 
 function endStuckTurn(): void {
-  fail(running!, new Violation("the method awaits something that can never happen"));
+  if (running!.hasReturned) {
+    close(running!);
+  } else {
+    fail(running!, new Violation("the method awaits something that can never happen"));
+  }
 }
 
 /** A turn may run more than once, and before earlier turns are saved. */
@@ -192,8 +198,26 @@ function settle(run: Run, result: unknown): void {
 function succeed(run: Run): void {
   if (run.turn.owner.timers) {
     leftovers.watchForLeftovers(false);
-    setImmediate(close, run);
+    setImmediate(closeOnceIdle, run);
     leftovers.watchForLeftovers(true);
+  } else {
+    close(run);
+  }
+}
+
+/**
+ * Work such as `crypto.subtle` belongs to the turn that has started it, or half of that turn would be
+ * saved. Once all of it is done, Node's loop is empty, unless a module keeps that going.
+ */
+function closeOnceIdle(run: Run): void {
+  const callbacks = run.turn.owner.timers!.callbacksEnded();
+  if (leftovers.hasStartedOtherWork() && leftovers.isLoopOtherwiseIdle()) {
+    run.hasReturned = true;
+  } else if (leftovers.hasStartedOtherWork() && callbacks) {
+    callbacks.then(
+      () => close(run),
+      (error: unknown) => fail(run, error),
+    );
   } else {
     close(run);
   }

@@ -88,6 +88,18 @@ export class Batcher extends DurableObject {
     return this.#ticks.update((n) => n + 1);
   }
 
+  /** Each half of the callback leaves the count odd, so only the two together leave it even. */
+  hashLater({ sleeps }: { sleeps: boolean }) {
+    setTimeout(async () => {
+      if (sleeps) {
+        await sleep(10);
+      }
+      this.#ticks.update((n) => n + 1);
+      await crypto.subtle.digest("SHA-512", new Uint8Array(8 << 20));
+      this.#ticks.update((n) => n + 1);
+    }, 10);
+  }
+
   failLater() {
     setTimeout(() => {
       this.#ticks.set(-1);

@@ -62,7 +62,8 @@ final class TestLoop implements Loop, Turns {
 
   /** It waits until the test has moved its clock. */
   @Override
-  public synchronized void atWallTime(long millis, Runnable task) {
+  public synchronized void afterTimersDelay(long delayNanos, Runnable task) {
+    long millis = wallMillis() + Math.ceilDiv(delayNanos, Duration.ofMillis(1).toNanos());
     wallTasks.add(new WallTask(millis, task));
   }
 

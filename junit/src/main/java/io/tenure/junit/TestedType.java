@@ -167,8 +167,13 @@ final class TestedType implements ObjectType {
     }
 
     @Override
-    public long nextTimerMillis() {
-      return instance.nextTimerMillis();
+    public long nextTimerNanos() {
+      return instance.nextTimerNanos();
+    }
+
+    @Override
+    public long timerClockNanos() {
+      return instance.timerClockNanos();
     }
 
     private Outcome standInForHook(String hook, Failure failure) {

@@ -87,8 +87,13 @@ record WatchedType(ObjectType type, Consumer<String> onTurn, Consumer<String> on
       }
 
       @Override
-      public long nextTimerMillis() {
-        return instance.nextTimerMillis();
+      public long nextTimerNanos() {
+        return instance.nextTimerNanos();
+      }
+
+      @Override
+      public long timerClockNanos() {
+        return instance.timerClockNanos();
       }
     };
   }

@@ -7,17 +7,13 @@ import io.tenure.api.Json;
 import io.tenure.edge.http.Tally.Change;
 import io.tenure.edge.http.Tally.Ending;
 import io.tenure.edge.http.Tally.Seen;
-import io.tenure.security.tokens.SigningKeys;
 import io.tenure.security.tokens.TokenIssuer;
-import io.tenure.security.tokens.TokenVerifier;
 import io.tenure.wire.TransactionState;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
@@ -47,12 +43,7 @@ class KeptInstanceModelTest {
 
   @BeforeEach
   void askForTokens() throws Exception {
-    Path secret = Files.writeString(folder.resolve("secret"), "s".repeat(64));
-    SigningKeys keys = SigningKeys.inSecretFile(secret);
-    var tokens = new TokenVerifier(() -> keys, null, null);
-    var access = new AccessControl(Optional.of(tokens), Optional.empty(), ClientLimits.DEFAULTS);
-    node.node.security = new HttpSecurity(Optional.empty(), access, ClientLimits.DEFAULTS);
-    var issuer = new TokenIssuer(secret, null, null);
+    TokenIssuer issuer = node.askForTokens(folder);
     writer =
         "Authorization: Bearer " + issuer.issue("ada", List.of("write:*/*"), Duration.ofDays(1));
     node.post(TALLY + "open", "", writer);

@@ -74,9 +74,16 @@ final class OneNode implements NodeControls {
               .build());
   private static final YjsType YJS = new YjsType();
   final ManualLoop loop = new ManualLoop();
+
+  /** How far the wall clock that objects read has been set. */
+  long objectsClockStepMillis;
+
   private final Application application =
       Application.of(
-          new Environment(Map.of(), () -> Instant.ofEpochMilli(loop.wallMillis())),
+          new Environment(
+              Map.of(),
+              () -> Instant.ofEpochMilli(loop.wallMillis() + objectsClockStepMillis),
+              loop::nanoTime),
           Counter.class,
           Register.class,
           Chat.class,
@@ -85,6 +92,7 @@ final class OneNode implements NodeControls {
           Depot.class,
           Till.class,
           Tally.class,
+          InstanceTimersTest.Pad.class,
           Tally.Teller.class,
           Depot.Letterbox.class,
           FailedAdmissionTest.Porter.class,

@@ -3,7 +3,13 @@ package io.tenure.edge.http;
 import static java.util.stream.Collectors.joining;
 
 import io.tenure.cluster.Layout;
+import io.tenure.security.tokens.SigningKeys;
+import io.tenure.security.tokens.TokenIssuer;
+import io.tenure.security.tokens.TokenVerifier;
 import io.tenure.wire.Formats;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** A {@link OneNode} in the newest format, with a {@link Till} that exists. */
@@ -21,6 +27,16 @@ final class TillNode {
 
   void setFormat(int format) {
     node.layout = new Layout(node.layout.map().toBuilder().setFormat(format).build());
+  }
+
+  /** Returns the issuer of the tokens that it accepts from now on. */
+  TokenIssuer askForTokens(Path folder) throws Exception {
+    Path secret = Files.writeString(folder.resolve("secret"), "s".repeat(64));
+    SigningKeys keys = SigningKeys.inSecretFile(secret);
+    var tokens = new TokenVerifier(() -> keys, null, null);
+    var access = new AccessControl(Optional.of(tokens), Optional.empty(), ClientLimits.DEFAULTS);
+    node.security = new HttpSecurity(Optional.empty(), access, ClientLimits.DEFAULTS);
+    return new TokenIssuer(secret, null, null);
   }
 
   String post(String target, String body, String... headers) {

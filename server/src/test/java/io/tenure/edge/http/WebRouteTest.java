@@ -142,7 +142,9 @@ class WebRouteTest {
     assertThat(send("POST", DEPOT + "/hook", "a", "Idempotency-Key: k", "Signed-At: 1"))
         .isEqualTo(first);
     assertThat(send("POST", DEPOT + "/hook", "a", "Idempotency-Key: k", "Signed-At: 2"))
-        .contains("key_expired");
+        .startsWith(first.substring(0, first.indexOf("\r\n")))
+        .doesNotContain("x-count")
+        .endsWith("\r\n\r\n");
     assertThat(send("POST", DEPOT + "/hook", "b", "Idempotency-Key: k")).contains("key_reused");
     assertThat(send("PUT", DEPOT + "/hook", "a", "Idempotency-Key: k")).contains("key_reused");
     assertThat(send("POST", DEPOT + "/hook", "a", "Idempotency-Key: k", writer))

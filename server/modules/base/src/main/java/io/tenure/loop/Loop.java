@@ -2,7 +2,6 @@ package io.tenure.loop;
 
 import java.time.Duration;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Runs tasks one at a time, in the order given. State that only its tasks touch needs no lock.
@@ -51,9 +50,9 @@ public interface Loop extends Executor {
   /** Runs the task no sooner than the delay. There is no cancelling: a task checks for itself. */
   void after(long delayNanos, Runnable task);
 
-  /** The same by the wall clock as it goes now. A test that sets that clock runs such tasks. */
-  default void atWallTime(long millis, Runnable task) {
-    after(TimeUnit.MILLISECONDS.toNanos(Math.max(0, millis - wallMillis())), task);
+  /** The same for a timer of an object's code. In a user's test, only the test moves its time. */
+  default void afterTimersDelay(long delayNanos, Runnable task) {
+    after(Math.max(0, delayNanos), task);
   }
 
   /**

@@ -97,7 +97,7 @@ final class FieldSurvey extends UserObject {
   /** Nothing ever runs its tasks. */
   @Override
   public ScheduledExecutorService turnScheduler() {
-    return new TurnScheduler(this, services().environment().clock());
+    return new TurnScheduler(this, services().environment().elapsedNanos());
   }
 
   @Override

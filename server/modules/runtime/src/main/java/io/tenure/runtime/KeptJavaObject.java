@@ -10,7 +10,7 @@ final class KeptJavaObject extends JavaObject {
 
   KeptJavaObject(UserType type, String object) {
     super(type, object);
-    this.scheduler = new TurnScheduler(this, type.environment().clock());
+    this.scheduler = new TurnScheduler(this, type.environment().elapsedNanos());
   }
 
   /** What a {@link ObjectType#TIMER} turn runs, in place of a method of the user's class. */
@@ -28,13 +28,28 @@ final class KeptJavaObject extends JavaObject {
   }
 
   @Override
+  public Outcome run(String methodName, Arguments arguments, TurnState turnState) {
+    scheduler.timers.beginTurn(methodName, arguments, type().method(methodName).readOnly());
+    Outcome outcome = super.run(methodName, arguments, turnState);
+    if (outcome instanceof Outcome.Returned) {
+      scheduler.timers.endTurn();
+    }
+    return outcome;
+  }
+
+  @Override
   Object receiverOf(String methodName) {
     return methodName.equals(ObjectType.TIMER) ? this : super.receiverOf(methodName);
   }
 
   @Override
-  public long nextTimerMillis() {
-    return scheduler.nextMillis();
+  public long nextTimerNanos() {
+    return scheduler.timers.nextNanos();
+  }
+
+  @Override
+  public long timerClockNanos() {
+    return scheduler.timers.nowNanos();
   }
 
   @Override

@@ -143,8 +143,13 @@ public interface ObjectType {
     }
 
     /** For one that is kept: when its first timer is due, or {@link Long#MAX_VALUE}. */
-    default long nextTimerMillis() {
+    default long nextTimerNanos() {
       return Long.MAX_VALUE;
+    }
+
+    /** The present time, by the clock of its timers. */
+    default long timerClockNanos() {
+      return 0;
     }
 
     /**

@@ -174,7 +174,12 @@ public final class RoomInstance implements ObjectType.Instance {
   }
 
   @Override
-  public long nextTimerMillis() {
-    return own.nextTimerMillis();
+  public long nextTimerNanos() {
+    return own.nextTimerNanos();
+  }
+
+  @Override
+  public long timerClockNanos() {
+    return own.timerClockNanos();
   }
 }

@@ -1,6 +1,5 @@
 package io.tenure.runtime;
 
-import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.AbstractExecutorService;
 import java.util.concurrent.Callable;
@@ -13,46 +12,49 @@ import java.util.concurrent.RunnableScheduledFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Runs tasks as turns of one instance. Unlike the JDK's schedulers, it lets what a task throws fail
  * that turn, whose writes must not be saved half done.
  */
 final class TurnScheduler extends AbstractExecutorService implements ScheduledExecutorService {
+  private static final long SHORTEST_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   private final UserObject object;
-  private final InstantSource clock;
-  private final Timers<Task<?>> timers;
+  final Timers<Task<?>> timers;
   private volatile boolean isShutDown;
 
-  TurnScheduler(UserObject object, InstantSource clock) {
+  TurnScheduler(UserObject object, LongSupplier elapsedNanos) {
     this.object = object;
-    this.clock = clock;
-    this.timers = new Timers<>(clock, object::noteChangeOfTimers);
+    this.timers = new Timers<>(elapsedNanos, object::noteChangeOfTimers);
   }
 
   private final class Task<V> extends FutureTask<V> implements RunnableScheduledFuture<V> {
     /** It is 0 unless the task is repeated. */
-    private final long periodMillis;
+    private final long periodNanos;
 
     /** Whether the period counts from when it was due, and not from when it has ended. */
     private final boolean keepsRate;
 
-    private volatile long dueMillis;
+    private volatile long dueNanos;
     private Throwable thrown;
 
-    Task(Callable<V> code, long periodMillis, boolean keepsRate) {
+    Task(Callable<V> code, long periodNanos, boolean keepsRate) {
       super(code);
-      this.periodMillis = periodMillis;
+      this.periodNanos = periodNanos;
       this.keepsRate = keepsRate;
     }
 
     void runAsTurn() throws Throwable {
-      timers.clear(this);
+      if (!timers.fire(this)) {
+        object.state().limitToReadersTimer();
+      }
       if (!isPeriodic()) {
         run();
       } else if (runAndReset() && !isShutDown) {
-        long lateMillis = keepsRate ? clock.millis() - dueMillis : 0;
-        dueMillis = timers.set(this, periodMillis - lateMillis);
+        long lateNanos = keepsRate ? timers.nowNanos() - dueNanos : 0;
+        dueNanos = timers.set(this, periodNanos - lateNanos, /* isConstructors= */ false);
       }
       if (thrown != null) {
         throw thrown;
@@ -74,22 +76,18 @@ final class TurnScheduler extends AbstractExecutorService implements ScheduledEx
 
     @Override
     public boolean isPeriodic() {
-      return periodMillis > 0;
+      return periodNanos > 0;
     }
 
     @Override
     public long getDelay(TimeUnit unit) {
-      return unit.convert(dueMillis - clock.millis(), TimeUnit.MILLISECONDS);
+      return unit.convert(dueNanos - timers.nowNanos(), TimeUnit.NANOSECONDS);
     }
 
     @Override
     public int compareTo(Delayed other) {
-      return Long.compare(getDelay(TimeUnit.MILLISECONDS), other.getDelay(TimeUnit.MILLISECONDS));
+      return Long.compare(getDelay(TimeUnit.NANOSECONDS), other.getDelay(TimeUnit.NANOSECONDS));
     }
-  }
-
-  long nextMillis() {
-    return timers.nextMillis();
   }
 
   void runFirstDue() throws Throwable {
@@ -104,7 +102,7 @@ final class TurnScheduler extends AbstractExecutorService implements ScheduledEx
     if (isShutDown) {
       throw new RejectedExecutionException("the scheduler has been shut down");
     }
-    task.dueMillis = timers.set(task, unit.toMillis(delay));
+    task.dueNanos = timers.set(task, unit.toNanos(delay), object.state().isConstructing());
     return task;
   }
 
@@ -112,8 +110,8 @@ final class TurnScheduler extends AbstractExecutorService implements ScheduledEx
     if (period <= 0) {
       throw new IllegalArgumentException("a period must be positive");
     }
-    long periodMillis = Math.max(1, unit.toMillis(period));
-    return add(new Task<>(Executors.callable(code), periodMillis, keepsRate), delay, unit);
+    long periodNanos = Math.max(SHORTEST_PERIOD_NANOS, unit.toNanos(period));
+    return add(new Task<>(Executors.callable(code), periodNanos, keepsRate), delay, unit);
   }
 
   @Override
@@ -151,7 +149,7 @@ final class TurnScheduler extends AbstractExecutorService implements ScheduledEx
   @Override
   public void execute(Runnable code) {
     var task = code instanceof Task<?> own ? own : (Task<?>) newTaskFor(code, null);
-    var _ = add(task, 0, TimeUnit.MILLISECONDS);
+    var _ = add(task, 0, TimeUnit.NANOSECONDS);
   }
 
   @Override
@@ -175,7 +173,7 @@ final class TurnScheduler extends AbstractExecutorService implements ScheduledEx
 
   @Override
   public boolean isTerminated() {
-    return isShutDown && timers.nextMillis() == Long.MAX_VALUE;
+    return isShutDown && timers.nextNanos() == Long.MAX_VALUE;
   }
 
   /** No task can run while the calling turn waits, so this does not wait. */

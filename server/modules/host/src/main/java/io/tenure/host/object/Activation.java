@@ -417,7 +417,7 @@ public final class Activation extends TimedResident
   private boolean hasTimerForSockets() {
     return live.instance() instanceof KeptInstance kept
         && !attached.subscribers.isEmpty()
-        && kept.nextTimerMillis() != Long.MAX_VALUE;
+        && kept.nextTimerNanos() != Long.MAX_VALUE;
   }
 
   public void offer(Request request) {

@@ -28,7 +28,7 @@ public final class KeptInstance implements ObjectType.Instance {
   private final NavigableSet<Long> visits = new TreeSet<>();
 
   /** The first of those. */
-  private volatile long awaitedMillis = Long.MAX_VALUE;
+  private volatile long awaitedNanos = Long.MAX_VALUE;
 
   private boolean isTimerQueued;
   private boolean hasEnded;
@@ -43,33 +43,33 @@ public final class KeptInstance implements ObjectType.Instance {
   @Override
   public Outcome run(String method, Arguments arguments, TurnState state) {
     Outcome outcome = code.run(method, arguments, state);
-    if (code.nextTimerMillis() < awaitedMillis) {
+    if (code.nextTimerNanos() < awaitedNanos) {
       loop.execute(this::awaitTimer);
     }
     return outcome;
   }
 
   private void awaitTimer() {
-    long dueMillis = code.nextTimerMillis();
-    if (!hasEnded && !isTimerQueued && dueMillis < awaitedMillis) {
-      visits.add(dueMillis);
-      awaitedMillis = dueMillis;
+    long dueNanos = code.nextTimerNanos();
+    if (!hasEnded && !isTimerQueued && dueNanos < awaitedNanos) {
+      visits.add(dueNanos);
+      awaitedNanos = dueNanos;
       // A timer may be far off, and must not keep an instance in memory that has ended.
       var self = new WeakReference<>(this);
-      loop.atWallTime(dueMillis, () -> wake(self.get(), dueMillis));
+      loop.afterTimersDelay(dueNanos - code.timerClockNanos(), () -> wake(self.get(), dueNanos));
     }
   }
 
-  private static void wake(KeptInstance instance, long dueMillis) {
+  private static void wake(KeptInstance instance, long dueNanos) {
     if (instance != null && !instance.hasEnded) {
-      instance.visits.remove(dueMillis);
-      instance.awaitedMillis = instance.visits.isEmpty() ? Long.MAX_VALUE : instance.visits.first();
+      instance.visits.remove(dueNanos);
+      instance.awaitedNanos = instance.visits.isEmpty() ? Long.MAX_VALUE : instance.visits.first();
       instance.queueTimerIfDue();
     }
   }
 
   private void queueTimerIfDue() {
-    if (code.nextTimerMillis() > loop.wallMillis()) {
+    if (code.nextTimerNanos() > code.timerClockNanos()) {
       awaitTimer();
     } else if (!isTimerQueued && !activation.isClosed()) {
       isTimerQueued = true;
@@ -129,8 +129,13 @@ public final class KeptInstance implements ObjectType.Instance {
   }
 
   @Override
-  public long nextTimerMillis() {
-    return code.nextTimerMillis();
+  public long nextTimerNanos() {
+    return code.nextTimerNanos();
+  }
+
+  @Override
+  public long timerClockNanos() {
+    return code.timerClockNanos();
   }
 
   @Override

@@ -36,6 +36,7 @@ public final class GuardedState implements TurnState {
 
   private boolean writable;
   private boolean mayUseSockets;
+  private boolean isReadersTimer;
   private String whoMayNotWrite = "a constructor or a @ReadOnly method";
   private boolean hasWrittenSinceDeletion;
 
@@ -114,9 +115,19 @@ public final class GuardedState implements TurnState {
     if (arguments.reading() == Arguments.Reading.RAW_FROM_READER) {
       mayUseSockets = true;
       whoMayNotWrite = "the message of a token that may only read";
+    } else if (isReadersTimer) {
+      limitToReadersTimer();
     } else {
       writable = true;
     }
+  }
+
+  /** The turn is that of a timer which only a reader's message has asked for. */
+  public void limitToReadersTimer() {
+    isReadersTimer = true;
+    writable = false;
+    mayUseSockets = true;
+    whoMayNotWrite = "a timer that was set for a token that may only read";
   }
 
   /** The constructor has ended, and the hook that may refuse a client runs next. */

@@ -7,6 +7,7 @@ import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Timers;
 import io.tenure.runtime.TurnState;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 
 /**
  * An object whose instance stays in one worker, with its plain fields and its timers' callbacks.
@@ -29,7 +30,7 @@ final class KeptScriptObject extends ScriptObject {
 
   KeptScriptObject(ScriptType type, String object) {
     super(type, object);
-    this.timers = new Timers<>(type.environment().clock(), this::noteChangeOfTimers);
+    this.timers = new Timers<>(type.environment().elapsedNanos(), this::noteChangeOfTimers);
   }
 
   @Override
@@ -37,12 +38,17 @@ final class KeptScriptObject extends ScriptObject {
     if (methodName.equals(ObjectType.TIMER) && timers.firstDue() == null) {
       return NO_TIMER;
     }
-    return super.run(methodName, arguments, turnState);
+    timers.beginTurn(methodName, arguments, type().method(methodName).isReadOnly());
+    Outcome outcome = super.run(methodName, arguments, turnState);
+    if (outcome instanceof Outcome.Returned) {
+      timers.endTurn();
+    }
+    return outcome;
   }
 
   void setTimer(long timer, long delayMillis) {
     state().admitTimer();
-    timers.set(timer, delayMillis);
+    timers.set(timer, TimeUnit.MILLISECONDS.toNanos(delayMillis), state().isConstructing());
   }
 
   @Override
@@ -63,8 +69,8 @@ final class KeptScriptObject extends ScriptObject {
       return withoutWorker(method);
     }
     try {
-      if (timer != null) {
-        timers.clear(timer);
+      if (timer != null && !timers.fire(timer)) {
+        state().limitToReadersTimer();
       }
       own.sendDrops();
       return run.runOn(own.worker, start);
@@ -100,7 +106,12 @@ final class KeptScriptObject extends ScriptObject {
   }
 
   @Override
-  public long nextTimerMillis() {
-    return timers.nextMillis();
+  public long nextTimerNanos() {
+    return timers.nextNanos();
+  }
+
+  @Override
+  public long timerClockNanos() {
+    return timers.nowNanos();
   }
 }
