@@ -28,7 +28,7 @@ final class StoredObject {
 
   /** The grant has the whole state, so that no turn is run again merely to load some. */
   ClaimResult.Builder claim(long tenancy) {
-    lease.setTenancy(tenancy).setEpoch(lease.getEpoch() + 1).setLastEvent(events.size());
+    lease.setTenancy(tenancy).setEpoch(lease.getEpoch() + 1);
     lease
         .setOutboxMillis(outbox().getWakeMillis())
         .setHasLastingRows(rows.ceilingKey(StateKeys.LASTING) != null);
@@ -52,6 +52,8 @@ final class StoredObject {
         .copyOfWrites()
         .forEach(write -> rows.compute(write.getKey(), (_, _) -> write.hasValue() ? write : null));
     events.addAll(commit.copyOfEvents());
+    long skipped = Math.max(lease.getLastEvent(), commit.rare().getSkipsEventsThrough());
+    lease.setLastEvent(skipped + commit.eventCount());
   }
 
   OutboxHead outbox() {

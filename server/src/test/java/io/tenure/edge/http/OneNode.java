@@ -92,6 +92,7 @@ final class OneNode implements NodeControls {
           Depot.class,
           Till.class,
           Tally.class,
+          DroppedEventsTest.Forum.class,
           InstanceTimersTest.Pad.class,
           Tally.Teller.class,
           Depot.Letterbox.class,

@@ -12,7 +12,17 @@ import io.tenure.wire.Rejections;
  * @param mayHaveApplied false is a guarantee that the call had and will have no effect
  */
 public record Result(
-    Code code, ByteString value, String owner, long epoch, boolean mayHaveApplied) {
+    Code code,
+    ByteString value,
+    String owner,
+    long epoch,
+    boolean mayHaveApplied,
+    boolean wasResent) {
+
+  /** For a call of which no attempt was left without an answer. */
+  public Result(Code code, ByteString value, String owner, long epoch, boolean mayHaveApplied) {
+    this(code, value, owner, epoch, mayHaveApplied, /* wasResent= */ false);
+  }
 
   public static final Result SHED =
       refusal(Code.OVERLOADED, "more calls are coming than can be served; try again later");

@@ -196,7 +196,10 @@ public abstract class PendingCall {
         reply.getHasOutlivedKey() && code == Code.OBJECT_FAILED && !isEdgeKey
             ? Code.KEY_EXPIRED
             : code;
-    finish(new Result(told, reply.getValue(), owner, reply.getEpoch(), mayHaveApplied), reply);
+    finish(
+        new Result(
+            told, reply.getValue(), owner, reply.getEpoch(), mayHaveApplied, hasUnknownAttempt),
+        reply);
   }
 
   public void fail(Code code, String detail) {

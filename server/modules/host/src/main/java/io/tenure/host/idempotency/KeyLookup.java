@@ -16,6 +16,9 @@ public final class KeyLookup implements Consumer<Answer> {
   private int unanswered;
   private FoundKey best = FoundKey.getDefaultInstance();
 
+  /** Null unless a purge has taken the record of a half-done turn. */
+  private FoundKey halfDoneMark;
+
   public KeyLookup(int shards, Consumer<FoundKey> then) {
     this.unanswered = shards;
     this.then = then;
@@ -23,12 +26,17 @@ public final class KeyLookup implements Consumer<Answer> {
 
   @Override
   public void accept(Answer answer) {
-    int order = Integer.compare(rankOf(answer.getKey()), rankOf(best));
-    if (order > 0 || (order == 0 && isLater(answer.getKey().getRecord()))) {
-      best = answer.getKey();
+    FoundKey found = answer.getKey();
+    int order = Integer.compare(rankOf(found), rankOf(best));
+    if (found.getWasHalfDone()) {
+      halfDoneMark = found;
+    } else if (order > 0 || (order == 0 && isLater(found.getRecord()))) {
+      best = found;
     }
     if (--unanswered == 0) {
-      then.accept(best);
+      // That mark hides no result, so the turn goes on if another shard has been handed its record.
+      boolean knowsMore = rankOf(best) > 1 || best.getRecord().getMayHaveChangedOthers();
+      then.accept(halfDoneMark == null || knowsMore ? best : halfDoneMark);
     }
   }
 

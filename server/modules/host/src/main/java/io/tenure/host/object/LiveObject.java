@@ -242,8 +242,8 @@ public final class LiveObject {
     if (commit.rare().getHasNoOldKeys()) {
       keys.forgetOldKeys();
     }
+    lastEvent = Math.max(lastEvent, commit.rare().getSkipsEventsThrough());
     if (commit.deletesObject()) {
-      lastEvent = Math.max(lastEvent, commit.rare().getSkipsEventsThrough());
       lastDeletedEvent = lastEvent;
       discardInstance();
     } else if (commit.rare().getDropsEvents()) {

@@ -213,6 +213,26 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
       long keyMillis,
       BooleanSupplier isWanted,
       Consumer<FoundKey> then) {
+    Question asked = question.build();
+    askOnce(
+        question,
+        keyMillis,
+        isWanted,
+        found -> {
+          if (found.getIsWithdrawn() && keys.hasEarlierHomes()) {
+            // The result may have been handed on since its new shard answered. It is there by now.
+            askOnce(asked.toBuilder(), keyMillis, isWanted, then);
+          } else {
+            then.accept(found);
+          }
+        });
+  }
+
+  private void askOnce(
+      Question.Builder question,
+      long keyMillis,
+      BooleanSupplier isWanted,
+      Consumer<FoundKey> then) {
     List<EarlierHome> earlier = keys.earlierHomesOf(keyMillis, tenancy.shard());
     var lookup = new KeyLookup(1 + earlier.size(), then);
     tenancy.ask(question.setObject(activation.object), isWanted, lookup);

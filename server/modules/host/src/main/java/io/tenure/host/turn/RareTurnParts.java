@@ -85,9 +85,12 @@ final class RareTurnParts {
   RareParts.Builder addTo(RareParts.Builder parts) {
     if (erases()) {
       parts.setDeletesObject(deletesObject).addAllClears(clears);
-      parts.setSkipsEventsThrough(skipsEventsThrough).setEmitsAfterDeletion(emitsAfterDeletion);
+      parts.setEmitsAfterDeletion(emitsAfterDeletion);
     }
-    parts.setDropsEvents(dropsEvents).setErasures(erasures);
+    parts
+        .setSkipsEventsThrough(skipsEventsThrough)
+        .setDropsEvents(dropsEvents)
+        .setErasures(erasures);
     return strikes == null ? parts : parts.setStrikes(strikes);
   }
 }

@@ -19,6 +19,7 @@ import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.runtime.values.ByteSpan;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
+import io.tenure.wire.Formats;
 import io.tenure.wire.KeyRange;
 import io.tenure.wire.Load;
 import io.tenure.wire.OutboxHead;
@@ -324,6 +325,11 @@ public final class Turn implements TurnState {
     rare().deletesObject = true;
     rare().followsDeletion = false;
     rare().emitsAfterDeletion = false;
+    skipAdoptedEvents();
+  }
+
+  /** Those of earlier calls in the transaction go as earlier turns' do. Their numbers stay used. */
+  private void skipAdoptedEvents() {
     if (rare.adoptedEvents > 0) {
       rare().skipsEventsThrough = lastEvent() - events.size() + rare.adoptedEvents;
       events.subList(0, rare.adoptedEvents).clear();
@@ -334,6 +340,10 @@ public final class Turn implements TurnState {
   @Override
   public void dropEvents() {
     rare().dropsEvents = true;
+    // A replica of an earlier format skips numbers only with a deletion.
+    if (context == null || context.layout().map().getFormat() >= Formats.SIXTH) {
+      skipAdoptedEvents();
+    }
   }
 
   /** Whether the events of earlier turns go, by themselves or with the object. */
@@ -670,8 +680,8 @@ public final class Turn implements TurnState {
       deleteObject();
       rare().followsDeletion = true;
       rare().emitsAfterDeletion = parts.getEmitsAfterDeletion();
-      rare().skipsEventsThrough = parts.getSkipsEventsThrough();
     }
+    rare().skipsEventsThrough = parts.getSkipsEventsThrough();
     rare().dropsEvents = parts.getDropsEvents();
     parts.getClearsList().forEach(keys -> clear(keys.getFrom(), keys.getTo()));
     changes.writes().forEach(it -> write(it.getKey(), it.hasValue() ? it.getValue() : null, it));

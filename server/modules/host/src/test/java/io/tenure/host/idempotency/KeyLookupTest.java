@@ -25,6 +25,24 @@ class KeyLookupTest {
     assertThat(bestOf(unfinished, refused)).isEqualTo(unfinished);
   }
 
+  @Test
+  void purgeHasTakenARecord_aHalfDoneTurnGoesOnOnlyIfThatWasNoResult() {
+    FoundKey halfDone =
+        found(
+            KeyRecord.newBuilder()
+                .setStatus(Status.CALLEE_TIMED_OUT)
+                .setMayHaveChangedOthers(true));
+    FoundKey ofResult = FoundKey.newBuilder().setExpired(true).setIsWithdrawn(true).build();
+    FoundKey ofHalfDone = ofResult.toBuilder().setWasHalfDone(true).build();
+    FoundKey refused = found(KeyRecord.newBuilder().setStatus(Status.OVERLOADED));
+
+    assertThat(bestOf(ofHalfDone, halfDone)).isEqualTo(halfDone);
+    assertThat(bestOf(halfDone, ofHalfDone)).isEqualTo(halfDone);
+    assertThat(bestOf(halfDone, ofResult)).isEqualTo(ofResult);
+    assertThat(bestOf(ofHalfDone, refused)).isEqualTo(ofHalfDone);
+    assertThat(bestOf(FoundKey.getDefaultInstance(), ofHalfDone)).isEqualTo(ofHalfDone);
+  }
+
   private static FoundKey found(KeyRecord.Builder record) {
     return FoundKey.newBuilder().setRecord(record).build();
   }

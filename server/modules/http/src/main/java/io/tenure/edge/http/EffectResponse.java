@@ -24,6 +24,11 @@ final class EffectResponse extends StreamedResponse {
           "the request was applied, but its response was a stream, which cannot be had again");
 
   private final String effectKey;
+
+  /** That of the owner which has answered the request, perhaps not at its first attempt. */
+  private final long epoch;
+
+  private final boolean wasResent;
   private long receivedBytes;
   private long takenBytes;
 
@@ -34,9 +39,16 @@ final class EffectResponse extends StreamedResponse {
   private int refusals;
   private boolean hasHostFinished;
 
-  EffectResponse(HttpConnection client, EncodedResponse head, boolean isHttp10, String effectKey) {
+  EffectResponse(
+      HttpConnection client,
+      EncodedResponse head,
+      boolean isHttp10,
+      String effectKey,
+      Result answer) {
     super(client, head, isHttp10);
     this.effectKey = effectKey;
+    this.epoch = answer.epoch();
+    this.wasResent = answer.wasResent();
   }
 
   @Override
@@ -68,6 +80,10 @@ final class EffectResponse extends StreamedResponse {
       var _ = channel.eventLoop().schedule(this::giveCredit, RETRY_MILLIS, MILLISECONDS);
     } else if (result.code().isRetryable()) {
       refused(result);
+    } else if (wasResent || result.epoch() != epoch) {
+      // The stream has gone with an owner, and the client learns that as it would a moment later.
+      begin();
+      breakOff();
     } else {
       fail(new Result(Code.KEY_EXPIRED, GONE, "", 0, /* mayHaveApplied= */ true));
     }

@@ -82,7 +82,7 @@ record WebResponses(
     if (!WebCalls.isStreamed(answer) || !client.wantsBody()) {
       client.answer(result, response);
     } else if (answer.hasStreamedEffect()) {
-      new EffectResponse(client, response, isHttp10, answer.getStreamedEffect())
+      new EffectResponse(client, response, isHttp10, answer.getStreamedEffect(), result)
           .join(edge, object, OptionalLong.empty());
     } else {
       sendEvents(

@@ -402,6 +402,7 @@ public final class Shard implements Machine {
     boolean mayHavePurged = false;
     ledger.keys.useFormat(entry.getFormat());
     ledger.moves.useFormat(entry.getFormat());
+    ledger.purges.useFormat(entry.getFormat());
     ledger.history.beginEntry(entry);
     for (Command command : entry.getCommandsList()) {
       String host = command.getHost();

@@ -338,7 +338,11 @@ public final class KeyRecords {
     }
     KeyRecord record = Records.parse(KeyRecord.parser(), result);
     return record.getIsWithdrawn()
-        ? FoundKey.newBuilder().setExpired(true).build()
+        ? FoundKey.newBuilder()
+            .setExpired(true)
+            .setIsWithdrawn(true)
+            .setWasHalfDone(record.getMayHaveChangedOthers())
+            .build()
         : FoundKey.newBuilder().setRecord(record).build();
   }
 

@@ -6,6 +6,7 @@ import io.tenure.kv.Table;
 import io.tenure.store.shard.keys.KeyRecords;
 import io.tenure.store.shard.rows.RowKey;
 import io.tenure.store.shard.rows.Rows;
+import io.tenure.wire.Formats;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
 import io.tenure.wire.ObjectPiece;
@@ -18,6 +19,7 @@ import io.tenure.wire.Status;
 public final class PurgeRules {
   private final Table table;
   private final KeyRecords keys;
+  private boolean notesHalfDone;
   private PurgeState state;
   private PurgeCommand lastApplied = PurgeCommand.getDefaultInstance();
 
@@ -25,6 +27,11 @@ public final class PurgeRules {
     this.table = table;
     this.keys = keys;
     this.state = Records.parse(PurgeState.parser(), table.get(Rows.purgeState()));
+  }
+
+  /** The format is that of the entry which is being applied. */
+  public void useFormat(int format) {
+    notesHalfDone = format >= Formats.SIXTH;
   }
 
   public PurgeState state() {
@@ -72,7 +79,9 @@ public final class PurgeRules {
     KeyRecord record = Records.parse(KeyRecord.parser(), stored);
     boolean isOfTimedKey = RowKey.of(row) instanceof RowKey.KeyResultRow it && it.isOfTimedKey();
     if (isOfTimedKey && !hadNoEffect(record)) {
-      table.put(row, withdrawal().toByteArray());
+      boolean isHalfDone =
+          notesHalfDone && Keys.leavesKeyFree(record.getStatus()) && record.getFiledMillis() == 0;
+      table.put(row, markOfWithdrawal().setMayHaveChangedOthers(isHalfDone).build().toByteArray());
     } else {
       table.put(table.newRow().add(row));
     }
@@ -86,11 +95,11 @@ public final class PurgeRules {
 
   /** What is stored in place of a UUIDv7's result. */
   public static ByteString withdrawal() {
-    return KeyRecord.newBuilder()
-        .setStatus(Status.KEY_EXPIRED)
-        .setIsWithdrawn(true)
-        .build()
-        .toByteString();
+    return markOfWithdrawal().build().toByteString();
+  }
+
+  private static KeyRecord.Builder markOfWithdrawal() {
+    return KeyRecord.newBuilder().setStatus(Status.KEY_EXPIRED).setIsWithdrawn(true);
   }
 
   /** This shard may have had a later attempt under the key, but none after a final result. */

@@ -40,6 +40,7 @@ public final class Contents {
       lease.erasures = Math.max(lease.erasures, commit.rare().getErasures());
       delete(lease);
     } else if (commit.rare().getDropsEvents()) {
+      lease.lastEvent = Math.max(lease.lastEvent, commit.rare().getSkipsEventsThrough());
       deleteEvents(lease);
     }
     for (int i = 0; i < commit.rare().getClearsCount(); i++) {
