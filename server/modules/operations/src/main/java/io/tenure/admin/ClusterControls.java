@@ -1,10 +1,12 @@
 package io.tenure.admin;
 
+import com.google.protobuf.ByteString;
 import io.tenure.wire.LogPosition;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -40,6 +42,12 @@ public interface ClusterControls {
   /** What the object's code has logged after a position. Fails if no replica answers in time. */
   CompletableFuture<LogReader.LogPage> log(String object, LogPosition after);
 
+  /**
+   * The types that the hosts run, as {@code ShapeBytes.ofTypes} writes them. Empty while the
+   * cluster's format is too old for that question. Fails if no host answers in time.
+   */
+  CompletableFuture<Optional<ByteString>> fields();
+
   /** Everything, on a node that is not an edge. */
   Reachability reachability();
 
@@ -53,6 +61,9 @@ public interface ClusterControls {
    * done, or nothing if the coordinator has not taken them in time.
    */
   CompletableFuture<OptionalLong> purge(Map<String, Long> erasuresByObject);
+
+  /** The format of this node's copy of the map. It is empty while the node cannot serve. */
+  OptionalInt format();
 
   /** Empty if no coordinator answers. */
   CompletableFuture<Optional<ErasureStatus>> erasure(long round);

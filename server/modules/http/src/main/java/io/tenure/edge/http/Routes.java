@@ -150,8 +150,9 @@ final class Routes {
     }
     if (EraseRoute.has(path)) {
       var route = new EraseRoute(cluster(), client);
-      allow(request, EraseRoute.erases(path) ? POST : GET);
-      (EraseRoute.erases(path) ? route.erase(edge(), bodyOf(request)) : route.status(path))
+      boolean erases = EraseRoute.erases(path) && !request.method().equals(GET);
+      allow(request, erases ? POST : GET);
+      (erases ? route.erase(edge(), bodyOf(request)) : route.status(path))
           .thenAcceptAsync(client::respond, loop);
       return;
     }
@@ -175,9 +176,13 @@ final class Routes {
       return;
     }
     if (path.equals(ImportRoute.PATH)) {
-      allow(request, POST);
+      allow(request, POST, GET);
       access.requireFullAdmin(request);
-      new ImportRoute(edge(), client).serve(bodyOf(request));
+      if (request.method().equals(GET)) {
+        ImportRoute.describeTypes(cluster()).thenAcceptAsync(client::respond, loop);
+      } else {
+        new ImportRoute(edge(), client).serve(bodyOf(request));
+      }
       return;
     }
     if (BackupRoutes.has(path)) {
