@@ -19,6 +19,9 @@ final class HandOver {
   private static final Duration STORE_LIMIT = Duration.ofSeconds(3);
   private static final Duration EDGE_LIMIT = Duration.ofSeconds(7);
 
+  /** This is a part of the store's limit. */
+  private static final Duration ARCHIVE_LIMIT = Duration.ofSeconds(1);
+
   /** Leaves time for the errors of the last calls, and for the frames that close sockets. */
   private static final Duration EDGE_PATIENCE = EDGE_LIMIT.minusMillis(300);
 
@@ -41,7 +44,9 @@ final class HandOver {
     log.info("Stopping");
     Optional<BooleanSupplier> clientsHaveGone = edge.map(it -> it.leave(edgeNotice, EDGE_PATIENCE));
     await(host.map(HostRole::leave), "leases", elapsed().plus(HOST_LIMIT));
-    await(replicas.map(ReplicaRoles::stopLeading), "groups", elapsed().plus(STORE_LIMIT));
+    Duration storeDeadline = elapsed().plus(STORE_LIMIT);
+    await(replicas.map(ReplicaRoles::deliverHistory), "changes", elapsed().plus(ARCHIVE_LIMIT));
+    await(replicas.map(ReplicaRoles::stopLeading), "groups", storeDeadline);
     await(replicas.map(it -> it::areReadyToStop), "votes", VOTERS_LIMIT);
     await(clientsHaveGone, "clients", edgeNotice.plus(EDGE_LIMIT));
     LockSupport.parkNanos(LINGER.toNanos());

@@ -268,6 +268,11 @@ final class ReplicaRoles {
         .toList();
   }
 
+  /** The result says whether the archive has the changes of the shards that it leads. */
+  BooleanSupplier deliverHistory() {
+    return archivers.hurry();
+  }
+
   /** Begins to hand over what it leads. The result says whether every successor has taken over. */
   BooleanSupplier stopLeading() {
     replicas.stopLeading();

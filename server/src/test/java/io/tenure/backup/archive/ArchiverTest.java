@@ -4,12 +4,14 @@ import static io.tenure.backup.archive.ArchivedShard.awaitThat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.backup.archive.ArchivedShard.Store;
+import io.tenure.backup.storage.BackupStorage;
 import io.tenure.wire.BatchResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -68,6 +70,31 @@ class ArchiverTest {
   }
 
   @Test
+  void aDeposedLeadersHeaderHasOutlastedItsRows_thePurgeGoesOn(@TempDir Path place)
+      throws Exception {
+    try (var shard = new ArchivedShard(place, AMPLE_BYTES)) {
+      shard.elect(shard.stores.getFirst());
+      shard.write("t/kept", "<stays>");
+      for (String object : List.of("t/ann", "t/bob")) {
+        shard.write(object, "<erased>");
+        shard.orderPurge(object, shard.erase(object));
+        awaitThat(() -> !shard.hasPurges());
+      }
+      ShardFiles files = shard.files();
+      Base middle = files.bases().get(1);
+      for (BackupStorage.Listed rows : files.storage.listAll(Base.ROWS + middle.id() + "/")) {
+        files.storage.delete(rows.name());
+      }
+
+      shard.write("t/eve", "<erased>");
+      shard.orderPurge("t/eve", shard.erase("t/eve"));
+      awaitThat(() -> !shard.hasPurges());
+      assertThat(shard.textsInFiles()).containsOnly("<stays>");
+      assertThat(shard.textsAt(middle.time())).containsOnly("<stays>");
+    }
+  }
+
+  @Test
   void theLeaderLacksThePlace_changesAndPurgesWaitForOneThatHasIt(@TempDir Path place)
       throws Exception {
     try (var shard = new ArchivedShard(place, AMPLE_BYTES)) {
@@ -115,6 +142,21 @@ class ArchiverTest {
       assertThat(shard.textsAt(inTheLog)).containsOnly("<later life>");
       assertThat(shard.textsAt(afterABase)).containsOnly("<later life>");
       assertThat(shard.textsInFiles()).containsOnly("<later life>");
+    }
+  }
+
+  @Test
+  void aStoreIsAboutToStop_itDeliversItsLastChanges(@TempDir Path place) throws Exception {
+    try (var shard = new ArchivedShard(place, AMPLE_BYTES)) {
+      Store store = shard.stores.getFirst();
+      shard.elect(store);
+      shard.awaitDelivery();
+      long time = shard.write("t/ann", "<the last>").getTime();
+
+      awaitThat(store.archivers.hurry()::getAsBoolean);
+      store.storage.fault = (_, _, _) -> {};
+
+      assertThat(shard.archive.end()).isGreaterThanOrEqualTo(time);
     }
   }
 

@@ -3,6 +3,8 @@ package io.tenure.admin;
 import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.toMap;
 
+import io.tenure.cluster.Layout;
+import io.tenure.wire.ArchiveReport;
 import io.tenure.wire.Archives;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Jurisdiction;
@@ -12,8 +14,11 @@ import io.tenure.wire.Overview.Sighting;
 import io.tenure.wire.Vitals;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** What the stores say about the archive. */
@@ -31,6 +36,7 @@ final class ArchiveWarnings {
             .sorted(comparing(Sighting::getNode))
             .toList();
     firstOf(living, it -> it.getArchive().getFailuresList()).forEach(problems::addFailure);
+    unsharedPlace(map, living).ifPresent(problems::addFailure);
     firstOf(living, Vitals::getArchiveTroublesList).forEach(problems::addWarning);
     boolean anyHasIt = living.stream().anyMatch(it -> it.getVitals().getHasArchive());
     List<String> without =
@@ -60,6 +66,29 @@ final class ArchiveWarnings {
                 .formatted(name, Words.some(unplaced)));
       }
     }
+  }
+
+  private static Optional<String> unsharedPlace(ClusterMap map, List<Sighting> stores) {
+    record Finder(String node, List<Long> marks) {}
+    var layout = new Layout(map);
+    Map<String, Finder> firstByJurisdiction = new HashMap<>();
+    for (Sighting store : stores) {
+      for (ArchiveReport.Writer writer : store.getVitals().getArchive().getWritersList()) {
+        if (writer.getPlaceMarksCount() > 0 && layout.isShard(writer.getShard())) {
+          Finder first =
+              firstByJurisdiction.computeIfAbsent(
+                  layout.group(writer.getShard()).getJurisdiction(),
+                  _ -> new Finder(store.getNode(), writer.getPlaceMarksList()));
+          if (Collections.disjoint(first.marks(), writer.getPlaceMarksList())) {
+            return Optional.of(
+                ("%s and %s do not see the same files in the archive's place, so no moment can be"
+                        + " restored from either. Give all stores one shared folder or bucket.")
+                    .formatted(first.node(), store.getNode()));
+          }
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   private static List<String> firstOf(

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -92,6 +93,15 @@ public final class Archivers implements HistorySink {
         .sorted(Comparator.comparingInt(it -> it.source.shard()));
   }
 
+  /**
+   * For a store that is about to stop, perhaps with all others. From now on changes are delivered
+   * as they come. The result says whether all that the shards have now has been.
+   */
+  public BooleanSupplier hurry() {
+    List<BooleanSupplier> deliveries = running().map(it -> it.logWriter.hurry()).toList();
+    return () -> deliveries.stream().allMatch(BooleanSupplier::getAsBoolean);
+  }
+
   boolean haveStopped() {
     return unstopped.isEmpty();
   }
@@ -141,7 +151,8 @@ public final class Archivers implements HistorySink {
     }
     Vitals.Builder vitals = Vitals.newBuilder();
     for (Archiver archiver : running().toList()) {
-      report.addWriters(archiver.purger.progress());
+      report.addWriters(
+          archiver.purger.progress().toBuilder().addAllPlaceMarks(archiver.logWriter.placeMarks()));
       if (archiver.hasFailedFor(PROMISED_LAG)) {
         report.addPurgeObstacles(
             "The archive of shard %d cannot be purged.%s"

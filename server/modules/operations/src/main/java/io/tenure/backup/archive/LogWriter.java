@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -52,7 +53,9 @@ final class LogWriter {
   private long rosterVersion;
   private long dueNanos = System.nanoTime();
   private volatile KnownShards known = KnownShards.getDefaultInstance();
+  private volatile List<Long> placeMarks = List.of();
   private volatile Delivered delivered;
+  private volatile boolean isHurried;
   private volatile long caughtUpNanos = System.nanoTime();
   private volatile long aheadNanos;
   private volatile long cutAfter;
@@ -72,6 +75,19 @@ final class LogWriter {
   /** What it has last found or noted in the roster. */
   KnownShards known() {
     return known;
+  }
+
+  List<Long> placeMarks() {
+    return placeMarks;
+  }
+
+  /**
+   * Delivers without waiting for the interval. The result says whether it has done so, or failed.
+   */
+  BooleanSupplier hurry() {
+    long nowNanos = System.nanoTime();
+    isHurried = true;
+    return () -> caughtUpNanos - nowNanos > 0 || source.isFailing() || source.hasEnded();
   }
 
   /** For how long the oldest change that the archive lacks may have waited for this leader. */
@@ -102,6 +118,7 @@ final class LogWriter {
     long startNanos = System.nanoTime();
     HistoryState known = source.latest();
     if (startNanos - dueNanos < 0
+        && !isHurried
         && !source.isAwaited()
         && known.getLast().getBytes() - positionIn(known).getBytes() < dueBytes()) {
       return;
@@ -192,7 +209,8 @@ final class LogWriter {
     doubtsRoster = false;
     BackupStorage storage = archiver.archive().storage;
     roster = null;
-    Roster noted = Roster.in(storage);
+    Roster noted = Roster.markedIn(storage);
+    placeMarks = List.copyOf(noted.marks());
     if (state.getBorn() != 0) {
       noted.noteBirth(storage, source.shard(), state.getBorn());
     }

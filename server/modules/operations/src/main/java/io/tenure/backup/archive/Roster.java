@@ -10,6 +10,7 @@ import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -24,6 +25,7 @@ import java.util.regex.Pattern;
  * shards/ID-retired-TIME   it has had nothing since
  * shards/elsewhere-NAME    the shards of this jurisdiction, or of none, have another place
  * shards/declared-TIME-NAME  that jurisdiction had nothing before then
+ * shards/mark-NUMBER       drawn at random, to show whether the stores see the same files
  * </pre>
  */
 record Roster(
@@ -32,7 +34,8 @@ record Roster(
     Map<Integer, Long> made,
     Map<Integer, Long> retired,
     Set<String> elsewhere,
-    Map<String, Long> declared) {
+    Map<String, Long> declared,
+    Set<Long> marks) {
   static final String FOLDER = "shards/";
 
   private static final String ELSEWHERE = FOLDER + "elsewhere-";
@@ -43,6 +46,8 @@ record Roster(
   private static final Pattern DECLARED =
       Pattern.compile(FOLDER + "declared-" + Times.IN_NAME + "-(.+)");
 
+  private static final Pattern MARK = Pattern.compile(FOLDER + "mark-([0-9]{1,18})");
+
   static Roster in(BackupStorage archive) throws IOException {
     var roster =
         new Roster(
@@ -51,11 +56,15 @@ record Roster(
             new HashMap<>(),
             new HashMap<>(),
             new TreeSet<>(),
-            new HashMap<>());
+            new HashMap<>(),
+            new TreeSet<>());
     for (BackupStorage.Listed file : archive.listAll(FOLDER)) {
       Matcher name = NAME.matcher(file.name());
       Matcher declared = DECLARED.matcher(file.name());
-      if (declared.matches()) {
+      Matcher mark = MARK.matcher(file.name());
+      if (mark.matches()) {
+        roster.marks.add(Long.parseLong(mark.group(1)));
+      } else if (declared.matches()) {
         roster.declared.merge(declared.group(2), Times.fromName(declared.group(1)), Math::min);
       } else if (file.name().startsWith(ELSEWHERE)) {
         roster.elsewhere.add(file.name().substring(ELSEWHERE.length()));
@@ -74,6 +83,16 @@ record Roster(
       }
     }
     return roster;
+  }
+
+  /** It lists again after a mark of its own, so of two writers at least one sees the other's. */
+  static Roster markedIn(BackupStorage archive) throws IOException {
+    Roster roster = in(archive);
+    if (!roster.marks.isEmpty()) {
+      return roster;
+    }
+    archive.write(FOLDER + "mark-" + ThreadLocalRandom.current().nextLong(1L << 59), new byte[0]);
+    return in(archive);
   }
 
   KnownShards known() {

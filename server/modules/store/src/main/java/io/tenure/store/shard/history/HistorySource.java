@@ -130,7 +130,7 @@ public final class HistorySource {
     isFailing = hasFailed;
   }
 
-  boolean isFailing() {
+  public boolean isFailing() {
     return isFailing;
   }
 
