@@ -13,6 +13,7 @@ import io.tenure.wire.Vitals;
 import io.tenure.wire.WriterFence;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
