@@ -162,7 +162,7 @@ public final class Archive {
   List<String> placesNotGiven(long time) throws BackupException, IOException {
     Roster roster = roster();
     return roster.elsewhere().stream()
-        .filter(it -> time >= roster.declared().getOrDefault(it, Long.MIN_VALUE))
+        .filter(it -> time >= roster.declarationOf(it))
         .toList();
   }
 

@@ -22,7 +22,11 @@ import java.util.stream.Stream;
 public final class ArchiveCheck {
   private static final int FILES_AT_ONCE = 8;
 
-  private record Span(long from, long to) {}
+  private record Span(long from, long to) {
+    String inWords() {
+      return "from %s to %s".formatted(Times.instant(from), Times.instant(to));
+    }
+  }
 
   private ArchiveCheck() {}
 
@@ -41,14 +45,16 @@ public final class ArchiveCheck {
       throw BackupException.outsideHistory(
           "the archive has no moment at which every shard has its files");
     }
-    return Stream.concat(
-            common.stream()
-                .map(
-                    it ->
-                        "It has every moment from %s to %s."
-                            .formatted(Times.instant(it.from), Times.instant(it.to))),
-            archive.noteOnPlacesNotGiven().stream())
-        .toList();
+    long firstInPart = roster.firstTimeElsewhere();
+    List<String> sentences = new ArrayList<>();
+    for (Span span : overlapOf(common, List.of(new Span(Timeline.EVER, firstInPart - 1)))) {
+      sentences.add("It has every moment %s.".formatted(span.inWords()));
+    }
+    for (Span span : overlapOf(common, List.of(new Span(firstInPart, Long.MAX_VALUE - 1)))) {
+      sentences.add("It has only some objects' moments %s.".formatted(span.inWords()));
+    }
+    archive.noteOnPlacesNotGiven().ifPresent(sentences::add);
+    return sentences;
   }
 
   /** The oldest first. */

@@ -243,7 +243,7 @@ final class LogWriter {
               .mapToLong(Group::getMadeTime)
               .min()
               .orElseThrow();
-      if (declared != 0) {
+      if (declared != 0 && !jurisdiction.isEmpty()) {
         noted.noteDeclaration(storage, jurisdiction, declared);
       }
       noted.noteElsewhere(storage, jurisdiction);

@@ -135,6 +135,16 @@ record Roster(
     }
   }
 
+  /** Before this time, a jurisdiction that has another place had no objects. */
+  long declarationOf(String jurisdiction) {
+    return declared.getOrDefault(jurisdiction, 0L);
+  }
+
+  /** From when on some objects' history lies in another place, if ever. */
+  long firstTimeElsewhere() {
+    return elsewhere.stream().mapToLong(this::declarationOf).min().orElse(Long.MAX_VALUE);
+  }
+
   /** The shard had nothing before this time. Its own word is exact, and the map's is earlier. */
   OptionalLong birthOf(int shard) {
     Long time = born.getOrDefault(shard, made.get(shard));

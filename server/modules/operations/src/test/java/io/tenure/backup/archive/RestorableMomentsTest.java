@@ -84,6 +84,7 @@ class RestorableMomentsTest {
     restore(59);
     assertThatThrownBy(() -> restore(60)).hasMessageContaining("--place-of eu=");
     assertThat(ArchiveCheck.of(archive))
+        .startsWith(span(10, 59))
         .last()
         .asString()
         .contains("The objects of eu are left out");
