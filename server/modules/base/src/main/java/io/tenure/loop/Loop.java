@@ -41,6 +41,15 @@ public interface Loop extends Executor {
   }
 
   /**
+   * Runs the next slice of a long piece of work, after the tasks that are waiting, and in a later
+   * pass. A timer alone would go ahead of each of them, and a plain task would keep the sockets
+   * unread. Only the loop's own tasks may call this.
+   */
+  default void executeAfterOthers(Runnable slice) {
+    after(0, () -> execute(slice));
+  }
+
+  /**
    * Runs the task once the work that is waiting has been done, and before the loop sleeps. Only the
    * loop's own tasks may call this. Most use an {@link EndOfPass}, which asks once for each pass.
    */
