@@ -161,9 +161,7 @@ public final class Archive {
    */
   List<String> placesNotGiven(long time) throws BackupException, IOException {
     Roster roster = roster();
-    return roster.elsewhere().stream()
-        .filter(it -> time >= roster.declarationOf(it))
-        .toList();
+    return roster.elsewhere().stream().filter(it -> time >= roster.declarationOf(it)).toList();
   }
 
   /** For a command that goes by only some of the cluster's objects for that reason. */

@@ -16,7 +16,6 @@ import io.tenure.wire.ObjectPiece;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Reads every file of an archive, and says which moments it has. */
 public final class ArchiveCheck {
