@@ -13,7 +13,9 @@ final class Allowance {
   void set(long allowedBytesPerSecond, long nowNanos) {
     double earned = bytesPerSecond * ((nowNanos - setNanos) / 1e9);
     balanceBytes =
-        allowedBytesPerSecond == 0 ? 0 : Math.min(balanceBytes + earned, allowedBytesPerSecond);
+        allowedBytesPerSecond == 0
+            ? 0
+            : Math.min(balanceBytes + earned, (double) allowedBytesPerSecond);
     bytesPerSecond = allowedBytesPerSecond;
     setNanos = nowNanos;
   }
