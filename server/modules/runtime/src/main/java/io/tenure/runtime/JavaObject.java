@@ -5,7 +5,6 @@ import io.tenure.api.ClientCall;
 import io.tenure.api.Effect;
 import io.tenure.api.spi.ObjectContext;
 import io.tenure.payload.WebCalls;
-import io.tenure.runtime.binding.ArgumentMismatch;
 import io.tenure.runtime.binding.UserMethod;
 import io.tenure.runtime.fields.GuardedState;
 import io.tenure.runtime.loading.JarLoader;
@@ -31,11 +30,11 @@ sealed class JavaObject extends UserObject permits KeptJavaObject {
     Thread thread = Thread.currentThread();
     ClassLoader hostLoader = thread.getContextClassLoader();
     Throwable thrown = null;
-    boolean isSound = false;
     try {
       thread.setContextClassLoader(type().loader());
       Object[] values = valuesFor(method, methodName, arguments);
       beginRun(guarded, arguments);
+      guarded.noteCodeRun();
       if (target == null) {
         construct(guarded);
       }
@@ -47,19 +46,21 @@ sealed class JavaObject extends UserObject permits KeptJavaObject {
       } else if (methodName.equals(WebCalls.READ)) {
         guarded.noteGet();
       }
+      FieldSnapshot before = guarded.watchesFields() ? new FieldSnapshot(target) : null;
       var returned =
           new Outcome.Returned(
               admitsNoEdit(methodName, guarded)
                   ? ByteString.EMPTY
                   : method.invoke(receiverOf(methodName), values, arguments));
+      if (before != null && !before.isSameAs(new FieldSnapshot(target))) {
+        guarded.noteChangeOfFields();
+      }
       if (guarded.fault() == null) {
         saveSql();
         return returned;
       }
     } catch (Throwable e) {
       thrown = e;
-      isSound =
-          leavesInstanceSound(guarded, e) && (target != null || e instanceof ArgumentMismatch);
     } finally {
       endRun();
       thread.setContextClassLoader(hostLoader);
@@ -68,9 +69,9 @@ sealed class JavaObject extends UserObject permits KeptJavaObject {
         Application.forgetOldClasses();
       }
     }
-    if (!isSound) {
+    if (!type().instanceLife().isKept()) {
       // Its plain fields may remember writes that are now rolled back.
-      forgetTarget();
+      target = null;
     }
     if (type().loader() instanceof JarLoader loader && loader.noteIfClassIsBroken(thrown)) {
       return Outcome.notRun("its code has to be loaded afresh");
@@ -116,10 +117,6 @@ sealed class JavaObject extends UserObject permits KeptJavaObject {
     return target;
   }
 
-  void forgetTarget() {
-    target = null;
-  }
-
   @Override
   public int touch(int depth) {
     // A turn on another thread may be changing the field. Finding the class reads the object.
@@ -139,11 +136,8 @@ sealed class JavaObject extends UserObject permits KeptJavaObject {
     var offer = new ArrayDeque<ObjectContext>(1);
     offer.add(this);
     beginConstruction();
-    try {
-      target = ScopedValue.where(OFFERED, offer::poll).call(type()::construct);
-    } finally {
-      guarded.setConstructing(false);
-    }
+    target = ScopedValue.where(OFFERED, offer::poll).call(type()::construct);
+    guarded.setConstructing(false);
   }
 
   @Override
