@@ -166,6 +166,22 @@ export class Board extends YjsRoom {
   }
 }
 
+/** Judges each change by the text that it holds in a field. */
+@keepsInstance()
+export class PoliteSheet extends Sheet {
+  #refusals = 0;
+
+  protected override onEdit() {
+    if (this.notes().includes("rude")) {
+      throw new Rejected("mind your language");
+    }
+  }
+
+  refuse() {
+    throw new Rejected(`refusal ${++this.#refusals}`);
+  }
+}
+
 /** Lets the user "viewer" only follow. */
 export class Gallery extends Sheet {
   #viewers = this.map<true>("viewers");
