@@ -198,19 +198,23 @@ public final class Replicas implements Receiver, AutoCloseable {
    */
   public synchronized ScrubReport scrubs(ScrubReport.Builder report, IntPredicate hasOnlyNames) {
     Map<Path, ScrubMark> marks = marksByFolder(hasOnlyNames);
-    replicas.forEach(
-        (group, replica) -> {
-          if (!hasOnlyNames.test(group)
-              && replica.lastScrub().isOlderThan(shared.settings().eraseWithin())) {
-            report.addOverdueShards(group);
-          }
-        });
     marks.values().forEach(it -> report.setRound(Math.min(report.getRound(), it.round())));
     Set<Integer> leaving = groupsBeingDeleted();
     if (leaving.stream().anyMatch(it -> !hasOnlyNames.test(it))) {
       report.clearRound();
     }
-    return receipt.renew(report, claimed -> findUncovered(claimed, marks, leaving, hasOnlyNames));
+    ScrubReport.Builder completed =
+        receipt
+            .renew(report, claimed -> findUncovered(claimed, marks, leaving, hasOnlyNames))
+            .toBuilder();
+    replicas.forEach(
+        (group, replica) -> {
+          if (!hasOnlyNames.test(group)
+              && replica.lastScrub().isOlderThan(shared.settings().eraseWithin())) {
+            completed.addOverdueShards(group);
+          }
+        });
+    return completed.build();
   }
 
   /** Replicas come and go during the look, so it counts those from before it and from after it. */

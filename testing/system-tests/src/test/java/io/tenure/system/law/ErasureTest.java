@@ -79,9 +79,13 @@ class ErasureTest {
     cluster.restartTheDead();
     Patience.await("the returning store scrubbed")
         .atMost(DEADLINE)
-        .until(() -> found(GONE, away), List::isEmpty);
+        .untilAsserted(
+            () -> {
+              assertThat(found(GONE, away)).isEmpty();
+              assertThat(operator.status().get("problems").toString())
+                  .doesNotContain("erase-within");
+            });
     cluster.nodes().forEach(node -> assertThat(found(KEPT, node)).isNotEmpty());
-    assertThat(operator.status().get("problems").toString()).doesNotContain("erase-within");
     try (Socket socket = edge().openAfter(ann, 0)) {
       assertHello(socket, 0);
       assertJson(socket.nextInFeed(), "{\"t\": \"reset\", \"seq\": 1}");
