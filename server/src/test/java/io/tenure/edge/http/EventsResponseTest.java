@@ -175,8 +175,10 @@ class EventsResponseTest {
         .startsWith("HTTP/1.1 200")
         .contains("text/event-stream")
         .endsWith("\r\n\r\n:\n\n");
-    assertThat(listen("/open", accept)).startsWith("HTTP/1.1 503");
-    assertThat(listen("/open", "Last-Event-ID: 1")).startsWith("HTTP/1.1 503");
+    for (String half : List.of(accept, "Last-Event-ID: 1")) {
+      client = new RawClient(node, 1 << 20);
+      assertThat(listen("/open", half)).startsWith("HTTP/1.1 503");
+    }
   }
 
   private String listen(String path, String... headers) {

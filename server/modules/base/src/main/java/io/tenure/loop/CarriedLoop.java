@@ -96,6 +96,9 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
     after(0, task);
   }
 
+  /**
+   * A timer would go ahead of each waiting task, and a plain task would keep the sockets unread.
+   */
   @Override
   public final void executeAfterOthers(Runnable slice) {
     atEndOfPass(() -> execute(slice));

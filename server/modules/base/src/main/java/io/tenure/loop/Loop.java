@@ -41,11 +41,11 @@ public interface Loop extends Executor {
 
   /**
    * Runs the next slice of a long piece of work, after the tasks that are waiting, and in a later
-   * pass. A timer alone would go ahead of each of them, and a plain task would keep the sockets
-   * unread. Only the loop's own tasks may call this.
+   * pass. A loop whose timers go ahead of waiting tasks has to override this. Only the loop's own
+   * tasks may call it.
    */
   default void executeAfterOthers(Runnable slice) {
-    after(0, () -> execute(slice));
+    after(0, slice);
   }
 
   /**
