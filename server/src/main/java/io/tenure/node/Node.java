@@ -371,9 +371,7 @@ final class Node implements NodeControls {
   @Override
   public synchronized Optional<Feed> feed() {
     if (feed == null && cluster.isPresent()) {
-      feed =
-          new Feed(
-              options.archive, () -> wiring.layout().map().getCluster(), cluster.get()::fields);
+      feed = new Feed(options.archive, () -> wiring.layout().map(), cluster.get()::fields);
     }
     return Optional.ofNullable(feed);
   }

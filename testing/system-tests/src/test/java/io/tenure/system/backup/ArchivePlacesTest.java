@@ -34,6 +34,8 @@ class ArchivePlacesTest {
   void anObjectIsBroughtInside_itsHistoryBeginsThere_andOnlyThatPlaceAndFeedHaveIt()
       throws IOException {
     String first = addToBoth();
+    tenure.succeed("export", archive, work.resolve("before"), "--at=" + first);
+    var copy = new States(work.resolve("before"));
     tenure.succeed(
         "jurisdiction", "add", "eu", "--regions=a,b,c", "--prefix=eu/", "--url=" + edge.url());
     String second = addToBoth();
@@ -41,6 +43,12 @@ class ArchivePlacesTest {
 
     tenure.succeed("export", archive, work.resolve("general"), "--at=" + second);
     assertThat(new States(work.resolve("general")).values).containsOnlyKeys("counter/us/one");
+    tenure
+        .succeed("changes", "--after=" + copy.cursor, "--once", urlOf(cluster))
+        .lines()
+        .filter(it -> it.startsWith("{\"object\""))
+        .forEach(it -> copy.apply(States.parse(it)));
+    assertThat(copy.values).as("a copy that follows the feed").containsOnlyKeys("counter/us/one");
     assertThat(
             tenure.succeed(
                 "changes", "--jurisdiction=eu", "--after=" + second, "--once", urlOf(cluster)))

@@ -1,7 +1,6 @@
 package io.tenure.edge.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.google.protobuf.ByteString;
 import io.tenure.backup.Selection;
 import io.tenure.backup.open.Feed;
 import io.tenure.edge.Code;
@@ -38,9 +37,8 @@ final class FeedRoute {
 
   private static EncodedResponse responseTo(Feed.Outcome outcome) {
     return switch (outcome) {
-      case Feed.Outcome.Page(String lines) ->
-          EncodedResponse.of(
-              EncodedResponse.firstLines(200, "application/x-ndjson"), lines.getBytes(UTF_8));
+      case Feed.Outcome.Page(ByteString lines) ->
+          EncodedResponse.of(EncodedResponse.firstLines(200, "application/x-ndjson"), lines);
       case Feed.Outcome.Mistake(String why) -> Responses.of(Result.refusal(Code.BAD_REQUEST, why));
       case Feed.Outcome.Lost(String why) -> Responses.of(Result.refusal(Code.REJECTED, why));
       case Feed.Outcome.TryAgain(String why) -> Responses.of(Result.refusal(Code.UNAVAILABLE, why));

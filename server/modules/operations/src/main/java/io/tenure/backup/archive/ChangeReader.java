@@ -7,6 +7,7 @@ import io.tenure.backup.Parallel;
 import io.tenure.backup.Selection;
 import io.tenure.backup.archive.ShardFiles.Chain;
 import io.tenure.wire.Change;
+import io.tenure.wire.Lease;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -74,6 +75,11 @@ public final class ChangeReader {
       start = from == roster.born().getOrDefault(shard, 0L) ? start : Math.max(start, from);
     }
     return start;
+  }
+
+  /** Among the commits come the changes by which objects leave for another shard. 0 for others. */
+  public static int movesTo(Change change) throws IOException {
+    return change.hasLease() ? Lease.parseFrom(change.getLease()).getMovedTo() : 0;
   }
 
   /** All commits up to this time have been handed out. */
@@ -177,9 +183,12 @@ public final class ChangeReader {
     SegmentFile file = track.files.read(segment, wanted);
     archive.requireNotesOf(track.files.shard, file.known());
     long room = MOST_HELD_BYTES / tracks.size();
+    long after = track.reached;
     for (Change change : file.changes()) {
-      if ((change.hasCommit() || change.hasScrubbed()) && change.getTime() > track.reached) {
-        if (room <= 0) {
+      if (change.getTime() > after
+          && (change.hasCommit() || change.hasScrubbed() || movesTo(change) != 0)) {
+        // The changes of one command share their time.
+        if (room <= 0 && change.getTime() > track.reached) {
           return Optional.empty();
         }
         room -= change.getSerializedSize();

@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Writes the rows of an object's state as the JSON objects that feeds and exports have. */
@@ -27,6 +28,16 @@ final class Entries {
    * @param language that of the object's type
    */
   static Optional<String> of(Entry row, boolean isExact, Supplier<Optional<Language>> language) {
+    return entryOf(row, isExact, stored -> ShownValue.of(stored, language));
+  }
+
+  /** The same without its value's JSON. */
+  static Optional<String> asStored(Entry row) {
+    return entryOf(row, /* isExact= */ true, _ -> Optional.empty());
+  }
+
+  private static Optional<String> entryOf(
+      Entry row, boolean isExact, Function<ByteString, Optional<ShownValue>> show) {
     if (row.getKey().equals(AlarmTable.KEY)) {
       return Optional.of(alarmsIn(row.getValue()));
     }
@@ -46,8 +57,7 @@ final class Entries {
     if (!row.hasValue()) {
       return Optional.of(json.append(",\"deleted\":true}").toString());
     }
-    Optional<ShownValue> value =
-        field == null ? Optional.empty() : ShownValue.of(row.getValue(), language);
+    Optional<ShownValue> value = field == null ? Optional.empty() : show.apply(row.getValue());
     value.ifPresent(
         it -> {
           json.append(",\"value\":").append(it.json());

@@ -11,15 +11,14 @@ import io.tenure.backup.archive.ArchiveSettings;
 import io.tenure.backup.archive.ChangeReader;
 import io.tenure.backup.archive.Place;
 import io.tenure.backup.archive.Times;
-import io.tenure.runtime.shapes.Place.Language;
+import io.tenure.wire.ClusterMap;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -31,7 +30,9 @@ public final class Feed {
   public static final String START = "start";
 
   private static final int MOST_AT_ONCE = 8;
-  private static final int PAGE_BYTES = 512 << 10;
+
+  /** Building a page with the largest commit takes about half of this. */
+  private static final long HEAP_BYTES_PER_BUILDER = 384L << 20;
 
   /** Less than a command waits for an answer. */
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
@@ -49,7 +50,7 @@ public final class Feed {
   public record Request(String after, Optional<String> type, String jurisdiction) {}
 
   public sealed interface Outcome {
-    record Page(String lines) implements Outcome {}
+    record Page(ByteString lines) implements Outcome {}
 
     /** The request is wrong, or this node has no archive. */
     record Mistake(String why) implements Outcome {}
@@ -69,9 +70,13 @@ public final class Feed {
   }
 
   private final ArchiveSettings settings;
-  private final Supplier<String> cluster;
+  private final Supplier<ClusterMap> maps;
   private final RunningTypes types;
   private final Semaphore room = new Semaphore(MOST_AT_ONCE);
+  private final Semaphore building =
+      new Semaphore(
+          Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BUILDER, 1, MOST_AT_ONCE),
+          /* fair= */ true);
 
   /** By the request that would go on with them. They spare reading the same files again. */
   private final Cache<Request, ChangeReader> readers =
@@ -82,16 +87,16 @@ public final class Feed {
           .build();
 
   /**
-   * @param cluster its id, which is empty until the node knows it
+   * @param maps gives the present one, which names no cluster until the node has joined one
    * @param fields as {@code ClusterControls.fields}
    */
   public Feed(
       ArchiveSettings settings,
-      Supplier<String> cluster,
+      Supplier<ClusterMap> maps,
       Supplier<CompletableFuture<Optional<ByteString>>> fields) {
     this.types = new RunningTypes(fields);
     this.settings = settings;
-    this.cluster = cluster;
+    this.maps = maps;
   }
 
   public CompletableFuture<Outcome> read(Request request) {
@@ -116,7 +121,8 @@ public final class Feed {
   private Outcome outcomeOf(Request request) {
     Optional<Place> place = settings.placeOf(request.jurisdiction());
     Optional<Cursor> cursor = Cursor.parse(request.after());
-    String id = cluster.get();
+    ClusterMap map = maps.get();
+    String id = map.getCluster();
     if (place.isEmpty()) {
       return new Outcome.Mistake(
           "this node was started without "
@@ -143,7 +149,7 @@ public final class Feed {
         requireCome(after.getAsLong(), archive);
         reader = new ChangeReader(archive, Selection.ofType(request.type()), after.getAsLong());
       }
-      return pageOf(reader, request, id);
+      return pageOf(reader, request, map);
     } catch (WrongRequest e) {
       return new Outcome.Mistake(e.getMessage());
     } catch (RunningTypes.Unknown e) {
@@ -181,30 +187,34 @@ public final class Feed {
   }
 
   /** It ends as soon as it has any line. */
-  private Outcome pageOf(ChangeReader reader, Request request, String id)
+  private Outcome pageOf(ChangeReader reader, Request request, ClusterMap map)
       throws WrongRequest, BackupException, IOException, InterruptedException {
-    Map<String, Optional<Language>> asked = new HashMap<>();
-    Languages languages = type -> asked.computeIfAbsent(type, types::of);
     long deadlineNanos = System.nanoTime() + LONGEST_WAIT.toNanos();
     long start = reader.position();
-    var lines = new StringBuilder();
-    while (lines.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+    var page = new FeedPage(reader, map, request.jurisdiction(), types);
+    while (page.isEmpty()
+        && building.tryAcquire(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
       long before = reader.position();
-      reader.next(PAGE_BYTES).forEach(change -> ChangeLine.add(change, languages, lines));
-      if (reader.position() == before && before > start) {
+      try {
+        page.readOn();
+      } finally {
+        building.release();
+      }
+      boolean hasMoved = reader.position() > before;
+      if ((!hasMoved && before > start) || System.nanoTime() - deadlineNanos > 0) {
         break;
-      } else if (reader.position() == before) {
+      } else if (!hasMoved) {
         Thread.sleep(POLL);
       }
     }
     // Its cursor would pass over the changes of the type that was meant.
-    if (lines.isEmpty() && request.type().filter(types::lack).isPresent()) {
+    if (page.isEmpty() && request.type().filter(types::lack).isPresent()) {
       throw new WrongRequest("the cluster runs no type '%s'".formatted(request.type().get()));
     }
-    String cursor = new Cursor(id, reader.position()).toString();
-    Entries.member("cursor", cursor, lines.append('{')).append(',');
-    Entries.member("time", Times.instant(reader.position()).toString(), lines).append("}\n");
-    readers.put(new Request(cursor, request.type(), request.jurisdiction()), reader);
-    return new Outcome.Page(lines.toString());
+    if (page.cursor().time() == reader.position()) {
+      readers.put(
+          new Request(page.cursor().toString(), request.type(), request.jurisdiction()), reader);
+    }
+    return new Outcome.Page(page.finish());
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.backup.S3Options;
 import io.tenure.backup.archive.ArchiveSettings;
 import io.tenure.backup.archive.Place;
+import io.tenure.wire.ClusterMap;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -44,7 +45,7 @@ class OldCursorTest {
     var feed =
         new Feed(
             new InFolder(folder.resolve("archive")),
-            summary.get("cluster")::asString,
+            () -> ClusterMap.newBuilder().setCluster(summary.get("cluster").asString()).build(),
             () -> completedFuture(Optional.empty()));
 
     String after = summary.get("cursor").asString();
@@ -52,7 +53,8 @@ class OldCursorTest {
     for (int pages = 0; pages < 10 && !page.contains("\"object\""); pages++) {
       page =
           ((Feed.Outcome.Page) feed.read(new Feed.Request(after, Optional.empty(), "")).join())
-              .lines();
+              .lines()
+              .toStringUtf8();
       after =
           JsonMapper.shared().readTree(page.lines().toList().getLast()).get("cursor").asString();
     }
