@@ -19,6 +19,7 @@ import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.runtime.values.ByteSpan;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
+import io.tenure.wire.Formats;
 import io.tenure.wire.KeyRange;
 import io.tenure.wire.Load;
 import io.tenure.wire.OutboxHead;
@@ -97,6 +98,9 @@ public final class Turn implements TurnState {
   /** Those of the writes, events and posted items. */
   private long outputBytes;
 
+  private boolean hasRunCode;
+  private boolean hasChanged;
+
   /** To store anything in it, use {@link #rare()}. */
   private RareTurnParts rare = RareTurnParts.NONE;
 
@@ -123,6 +127,48 @@ public final class Turn implements TurnState {
       rare = new RareTurnParts();
     }
     return rare;
+  }
+
+  @Override
+  public void noteCodeRun() {
+    hasRunCode = true;
+  }
+
+  @Override
+  public void noteChange() {
+    hasRunCode = true;
+    hasChanged = true;
+  }
+
+  public boolean hasRunCode() {
+    return hasRunCode;
+  }
+
+  /**
+   * Whether the object's code has written, sent, changed a timer or broken a rule. Neither the
+   * host's own rows count, nor what only follows from the state.
+   */
+  public boolean hasChanged() {
+    return hasChanged;
+  }
+
+  public void watchFields() {
+    rare().watchesFields = true;
+  }
+
+  @Override
+  public boolean watchesFields() {
+    return rare.watchesFields;
+  }
+
+  @Override
+  public void noteChangeOfFields() {
+    rare().hasChangedFields = true;
+  }
+
+  /** False unless they were {@linkplain #watchFields watched}. */
+  public boolean hasChangedFields() {
+    return rare.hasChangedFields;
   }
 
   @Override
@@ -279,6 +325,11 @@ public final class Turn implements TurnState {
     rare().deletesObject = true;
     rare().followsDeletion = false;
     rare().emitsAfterDeletion = false;
+    skipAdoptedEvents();
+  }
+
+  /** Those of earlier calls in the transaction go as earlier turns' do. Their numbers stay used. */
+  private void skipAdoptedEvents() {
     if (rare.adoptedEvents > 0) {
       rare().skipsEventsThrough = lastEvent() - events.size() + rare.adoptedEvents;
       events.subList(0, rare.adoptedEvents).clear();
@@ -289,6 +340,10 @@ public final class Turn implements TurnState {
   @Override
   public void dropEvents() {
     rare().dropsEvents = true;
+    // A replica of an earlier format skips numbers only with a deletion.
+    if (context == null || context.layout().map().getFormat() >= Formats.SIXTH) {
+      skipAdoptedEvents();
+    }
   }
 
   /** Whether the events of earlier turns go, by themselves or with the object. */
@@ -625,8 +680,8 @@ public final class Turn implements TurnState {
       deleteObject();
       rare().followsDeletion = true;
       rare().emitsAfterDeletion = parts.getEmitsAfterDeletion();
-      rare().skipsEventsThrough = parts.getSkipsEventsThrough();
     }
+    rare().skipsEventsThrough = parts.getSkipsEventsThrough();
     rare().dropsEvents = parts.getDropsEvents();
     parts.getClearsList().forEach(keys -> clear(keys.getFrom(), keys.getTo()));
     changes.writes().forEach(it -> write(it.getKey(), it.hasValue() ? it.getValue() : null, it));

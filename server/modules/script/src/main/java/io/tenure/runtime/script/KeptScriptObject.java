@@ -7,12 +7,16 @@ import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Timers;
 import io.tenure.runtime.TurnState;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 
 /**
  * An object whose instance stays in one worker, with its plain fields and its timers' callbacks.
  */
 final class KeptScriptObject extends ScriptObject {
   private static final Outcome NO_TIMER = new Outcome.Returned(ByteString.copyFromUtf8("null"));
+
+  /** It comes as one more input, which the worker in an earlier release's bundle passes over. */
+  private static final String WATCH_FIELDS = "!";
 
   /** By the numbers that the worker has given them. */
   final Timers<Long> timers;
@@ -22,15 +26,11 @@ final class KeptScriptObject extends ScriptObject {
   /** Null until its first turn. */
   private volatile Keepers.Keeper keeper;
 
-  private volatile boolean isLost;
   private boolean isDiscarded;
-
-  /** Whether the present run may have left something in the instance that is rolled back. */
-  private boolean isInDoubt;
 
   KeptScriptObject(ScriptType type, String object) {
     super(type, object);
-    this.timers = new Timers<>(type.environment().clock());
+    this.timers = new Timers<>(type.environment().elapsedNanos(), this::noteChangeOfTimers);
   }
 
   @Override
@@ -38,28 +38,17 @@ final class KeptScriptObject extends ScriptObject {
     if (methodName.equals(ObjectType.TIMER) && timers.firstDue() == null) {
       return NO_TIMER;
     }
-    isInDoubt = false;
-    var _ = takeChangeOfTimers();
+    timers.beginTurn(methodName, arguments, type().method(methodName).isReadOnly());
     Outcome outcome = super.run(methodName, arguments, turnState);
-    if (isInDoubt && !(outcome instanceof Outcome.Returned)) {
-      isLost = true;
+    if (outcome instanceof Outcome.Returned) {
+      timers.endTurn();
     }
     return outcome;
   }
 
   void setTimer(long timer, long delayMillis) {
     state().admitTimer();
-    timers.set(timer, delayMillis);
-  }
-
-  @Override
-  protected boolean takeChangeOfTimers() {
-    return timers.takeChange();
-  }
-
-  @Override
-  void runThrew(boolean isSound) {
-    isInDoubt &= !isSound;
+    timers.set(timer, TimeUnit.MILLISECONDS.toNanos(delayMillis), state().isConstructing());
   }
 
   @Override
@@ -72,14 +61,16 @@ final class KeptScriptObject extends ScriptObject {
       start.add("strict").add(timer);
     }
     start.add(name()).add(number).add(fields().inputs());
+    if (state().watchesFields()) {
+      start.add(WATCH_FIELDS).add("");
+    }
     Keepers.Keeper own = keeper != null ? keeper : settle(type().keepers.assign());
     if (own == null || !own.take()) {
       return withoutWorker(method);
     }
     try {
-      isInDoubt = true;
-      if (timer != null) {
-        timers.clear(timer);
+      if (timer != null && !timers.fire(timer)) {
+        state().limitToReadersTimer();
       }
       own.sendDrops();
       return run.runOn(own.worker, start);
@@ -111,11 +102,16 @@ final class KeptScriptObject extends ScriptObject {
   @Override
   public boolean isLost() {
     Keepers.Keeper own = keeper;
-    return isLost || (own != null && !own.worker.isUsable());
+    return own != null && !own.worker.isUsable();
   }
 
   @Override
-  public long nextTimerMillis() {
-    return timers.nextMillis();
+  public long nextTimerNanos() {
+    return timers.nextNanos();
+  }
+
+  @Override
+  public long timerClockNanos() {
+    return timers.nowNanos();
   }
 }
