@@ -3,9 +3,9 @@ package io.tenure.backup.open;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.backup.S3Options;
 import io.tenure.backup.archive.ArchiveSettings;
 import io.tenure.backup.archive.Place;
+import io.tenure.backup.storage.FolderStorage;
 import io.tenure.wire.ClusterMap;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,7 +21,12 @@ class OldCursorTest {
   private record InFolder(Path folder) implements ArchiveSettings {
     @Override
     public Optional<Place> placeOf(String jurisdiction) {
-      return Optional.of(new Place(folder.toString(), "", new S3Options()));
+      return Optional.of(new Place(() -> new FolderStorage(folder)));
+    }
+
+    @Override
+    public boolean declines(String jurisdiction) {
+      return false;
     }
 
     @Override
