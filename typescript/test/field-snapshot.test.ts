@@ -1,3 +1,4 @@
+import { createHash } from "node:crypto";
 import { expect, test } from "vitest";
 import { FieldSnapshot } from "../dist/worker/field-snapshot.js";
 import { noteLoweredFields } from "../dist/worker/private-fields.js";
@@ -23,7 +24,9 @@ const lowered = new WeakMap<object, number>();
 
 class Inbox extends Base {
   readonly isLowered = lowered.set(this, 0).has(this);
-  readonly large = Array.from({ length: 100_000 }, (_, at) => ({ at }));
+  readonly pair = [{}, {}];
+  chosen = this.pair[0]!;
+  extra: unknown;
   readonly byTopic = new Map([["news", new Batch()]]);
   readonly itself = this;
   settings = { ratio: NaN };
@@ -40,12 +43,27 @@ test.for<[string, (inbox: Inbox) => unknown, boolean]>([
   ["a private field of a base class", (inbox) => inbox.count(), true],
   ["a lowered private field", (inbox) => lowered.set(inbox, 1), true],
   ["a library's private list", (inbox) => inbox.byTopic.get("news")!.add("x"), true],
-  ["the end of a large list", (inbox) => inbox.large.push({ at: 0 }), true],
+  ["which of two equal objects it holds", (inbox) => (inbox.chosen = inbox.pair[1]!), true],
 ])("a run changes %s", ([, change, isSeen]) => {
   const inbox = noteLoweredFields(() => new Inbox());
   const before = new FieldSnapshot(inbox, { type: "inbox", name: "x" });
 
   change(inbox);
 
-  expect(before.isOutdated()).toBe(isSeen);
+  expect(before.provesUnchanged()).toBe(!isSeen);
+});
+
+test.for<[string, unknown]>([
+  ["a closure", () => {}],
+  ["a getter", Object.defineProperty({}, "next", { get: () => 1 })],
+  ["a large list", new Array(20_000).fill(0)],
+  ["a promise", Promise.resolve()],
+  ["a WeakMap", new WeakMap()],
+  ["a hash", createHash("sha256")],
+  ["an object with lowered fields that no constructor has made", new Inbox()],
+])("a field holds %s, so nothing is proven", ([, extra]) => {
+  const inbox = noteLoweredFields(() => new Inbox());
+  inbox.extra = extra;
+
+  expect(new FieldSnapshot(inbox, { type: "inbox", name: "x" }).provesUnchanged()).toBe(false);
 });

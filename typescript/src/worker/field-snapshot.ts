@@ -1,99 +1,148 @@
-// What an instance's plain fields hold, nearest first. Two snapshots show whether a run has changed
-// them. It stops after so many values, since a stranger's request may ask for it.
+// All that an instance's plain fields hold. Two snapshots can prove that a run has left them as they
+// were. One that meets something unreadable, such as a closure, or too many values, proves nothing.
 
 import { types } from "node:util";
 import { StoredField } from "../fields.js";
 import { ObjectSql } from "../sql.js";
 import { Timer } from "./instance-timers.js";
-import { hasPrivateFields, loweredValuesOf, privateValuesOf } from "./private-fields.js";
+import { loweredValuesOf, privateValuesOf } from "./private-fields.js";
 import type { Owner } from "./turn.js";
 import { YjsCopy } from "./yjs-copy.js";
 
+/** A stranger's request may ask for a snapshot, so it has to be cheap. */
 const MOST_VALUES = 10_000;
 
-/** Each object gives so many at a time, so that a large one does not hide what lies beside it. */
-const VALUES_AT_A_TIME = 32;
+/** Reading an object's `#fields` takes as long as reading so many values. */
+const COST_OF_PRIVATE_FIELDS = 200;
 
-/** Reading an object's private fields takes as long as reading a few hundred values. */
-const MOST_WITH_PRIVATE_FIELDS = 32;
+/** The engine's classes whose whole state can be read. */
+const READABLE = new Set<unknown>(
+  [Object, Array, Map, Set, Date, RegExp, Uint8Array, Buffer, TextEncoder].map(
+    (type) => type.prototype as unknown,
+  ),
+);
 
 export class FieldSnapshot {
   readonly #values: unknown[] = [];
-  readonly #seen = new Set<object>();
-  readonly #unread: Iterator<unknown>[] = [];
-  #withPrivateFields = 0;
+  readonly #numbers = new Map<object, number>();
+  #room = MOST_VALUES;
 
   constructor(
-    readonly instance: object,
+    private readonly instance: object,
     private readonly owner: Owner,
   ) {
     this.#add(instance);
-    for (let at = 0; at < this.#unread.length && this.#values.length < MOST_VALUES; at++) {
-      this.#readSomeOf(this.#unread[at]!);
-    }
-  }
-
-  isOutdated(): boolean {
-    const [before, now] = [this.#values, new FieldSnapshot(this.instance, this.owner).#values];
-    return before.length !== now.length || before.some((it, at) => !Object.is(it, now[at]));
-  }
-
-  #add(value: unknown): void {
-    if (typeof value !== "object" || value === null || types.isProxy(value)) {
-      this.#values.push(value);
-    } else if (this.#isTenures(value)) {
-      this.#values.push(undefined);
-    } else {
-      this.#values.push(Object.getPrototypeOf(value));
-      if (!this.#seen.has(value)) {
-        this.#seen.add(value);
-        this.#unread.push(this.#valuesOf(value));
+    // A Map's iterator also gives what is added meanwhile.
+    for (const object of this.#numbers.keys()) {
+      if (this.#isWhole()) {
+        this.#open(object);
       }
     }
   }
 
-  /** A change of such an object, as of a cell, sets the turn's mark anyway. */
+  provesUnchanged(): boolean {
+    if (!this.#isWhole()) {
+      return false;
+    }
+    const now = new FieldSnapshot(this.instance, this.owner);
+    return (
+      now.#isWhole() &&
+      now.#values.length === this.#values.length &&
+      now.#values.every((value, at) => Object.is(value, this.#values[at]))
+    );
+  }
+
+  #isWhole(): boolean {
+    return this.#room >= 0;
+  }
+
+  #giveUp(): void {
+    this.#room = -1;
+  }
+
+  #add(value: unknown): void {
+    this.#room--;
+    if (typeof value === "function" || types.isProxy(value)) {
+      this.#giveUp();
+    } else if (value instanceof ObjectSql || value instanceof YjsCopy) {
+      // A base class makes these when they are first read.
+      this.#values.push(undefined);
+    } else if (typeof value !== "object" || value === null || this.#isTenures(value)) {
+      this.#values.push(value);
+    } else {
+      this.#numbers.set(value, this.#numbers.get(value) ?? this.#numbers.size);
+      this.#values.push(Object.getPrototypeOf(value), this.#numbers.get(value));
+    }
+  }
+
+  /** A change within such an object, as in a cell, sets the turn's mark anyway. */
   #isTenures(value: object): boolean {
     return (
       value === this.owner ||
-      [StoredField, ObjectSql, Timer, YjsCopy].some((type) => value instanceof type) ||
+      value instanceof StoredField ||
+      value instanceof Timer ||
       YjsCopy.holds(value)
     );
   }
 
-  #readSomeOf(values: Iterator<unknown>): void {
-    for (let count = 0; count < VALUES_AT_A_TIME; count++) {
-      const next = values.next();
-      if (next.done) {
-        return;
-      }
-      this.#add(next.value);
+  #open(object: object): void {
+    this.#openHiddenPartsOf(object);
+    if (types.isMap(object) || types.isSet(object)) {
+      this.#addAll(object.size, object.keys());
+      this.#addAll(object.size, object.values());
+    } else if (types.isDate(object)) {
+      this.#add(object.getTime());
+    } else if (
+      (Array.isArray(object) || types.isTypedArray(object)) &&
+      object.length > this.#room
+    ) {
+      return this.#giveUp();
     }
-    this.#unread.push(values);
+    const keys = Reflect.ownKeys(object);
+    this.#addAll(keys.length, keys);
+    for (const key of this.#isWhole() ? keys : []) {
+      const property: { value?: unknown; get?: unknown } = Object.getOwnPropertyDescriptor(
+        object,
+        key,
+      )!;
+      this.#add(property.get ?? property.value);
+    }
   }
 
-  /** It runs no getter of the user's. */
-  *#valuesOf(object: object): Iterator<unknown> {
-    yield* loweredValuesOf(object);
-    if (hasPrivateFields(object) && ++this.#withPrivateFields <= MOST_WITH_PRIVATE_FIELDS) {
-      yield* privateValuesOf(object);
+  #openHiddenPartsOf(object: object): void {
+    const source = sourceOfClassesOf(object);
+    const lowered = loweredValuesOf(object);
+    if (source === undefined || (!lowered && /__privateAdd|\.set\(this\b/.test(source))) {
+      return this.#giveUp();
     }
-    if (Array.isArray(object) || types.isTypedArray(object)) {
-      yield object.length;
-      yield* object as Iterable<unknown>;
-    } else if (types.isMap(object) || types.isSet(object)) {
-      yield object.size;
-      for (const entry of object.entries()) {
-        yield* entry;
-      }
-    } else if (types.isDate(object)) {
-      yield object.getTime();
-    } else {
-      const keys = Object.keys(object);
-      yield keys.length;
-      for (const key of keys) {
-        yield* [key, Object.getOwnPropertyDescriptor(object, key)!.value];
-      }
+    lowered?.forEach((value) => this.#add(value));
+    if (source.includes("#")) {
+      this.#room -= COST_OF_PRIVATE_FIELDS;
+      privateValuesOf(object).forEach((value) => this.#add(value));
     }
   }
+
+  #addAll(size: number, values: Iterable<unknown>): void {
+    this.#add(size);
+    if (size > this.#room) {
+      return this.#giveUp();
+    }
+    for (const value of values) {
+      this.#add(value);
+    }
+  }
+}
+
+/** Undefined if it inherits from anything that may hold state out of sight. */
+function sourceOfClassesOf(object: object): string | undefined {
+  const prototype = Object.getPrototypeOf(object) as object | null;
+  if (prototype === null || READABLE.has(prototype)) {
+    return "";
+  }
+  const type: unknown = Object.getOwnPropertyDescriptor(prototype, "constructor")?.value;
+  const own = typeof type === "function" ? Function.prototype.toString.call(type) : undefined;
+  const inherited = sourceOfClassesOf(prototype);
+  return own === undefined || own.endsWith("[native code] }") || inherited === undefined
+    ? undefined
+    : own + inherited;
 }

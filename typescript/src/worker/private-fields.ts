@@ -10,7 +10,6 @@ const objectGroup = "fields";
 /** Objects pass through this to the inspector, and back. */
 const bridge: { subject?: object; values?: unknown[] } = {};
 let connection: { session: Session; bridgeId: string } | undefined;
-const byPrototype = new WeakMap<object, boolean>();
 
 const lowered = new WeakMap<object, Set<WeakMap<object, unknown>>>();
 
@@ -29,19 +28,10 @@ export function noteLoweredFields<T>(construct: () => T): T {
   }
 }
 
-export function loweredValuesOf(object: object): unknown[] {
-  return [...(lowered.get(object) ?? [])].map((field) => field.get(object));
-}
-
-/** False if none of its classes can have one. */
-export function hasPrivateFields(object: object): boolean {
-  const prototype = Object.getPrototypeOf(object) as object | null;
-  if (prototype !== null && !byPrototype.has(prototype)) {
-    const type: unknown = Object.getOwnPropertyDescriptor(prototype, "constructor")?.value;
-    const source = typeof type === "function" ? Function.prototype.toString.call(type) : "";
-    byPrototype.set(prototype, source.includes("#") || hasPrivateFields(prototype));
-  }
-  return prototype !== null && byPrototype.get(prototype)!;
+/** Undefined unless the object has got such a field while an instance was constructed. */
+export function loweredValuesOf(object: object): unknown[] | undefined {
+  const fields = lowered.get(object);
+  return fields && [...fields].map((field) => field.get(object));
 }
 
 export function privateValuesOf(object: object): unknown[] {

@@ -277,8 +277,8 @@ function close(run: Run): void {
 function reportOnInstance({ turn, fieldsBefore }: Run): void {
   try {
     turn.owner.timers?.handOver(turn);
-    if (!turn.failure && fieldsBefore?.isOutdated()) {
-      turn.tell("changedFields");
+    if (!turn.failure && fieldsBefore?.provesUnchanged()) {
+      turn.tell("sameFields");
     }
   } catch (error) {
     turn.fail(error);

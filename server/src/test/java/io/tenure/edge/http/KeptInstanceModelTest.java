@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares a {@link Tally} with a model, under random calls, repeats, refusals and aborts. */
 class KeptInstanceModelTest {
@@ -109,6 +110,33 @@ class KeptInstanceModelTest {
     }
 
     assertThat(seen().runs()).isEqualTo(change == Change.NOTHING ? 2 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fieldsCannotBeCompared_aSuccessUsesUpItsKey_andARefusalDoesNot(boolean isLarge) {
+    node.post(TALLY + "hold", "{\"isLarge\":%s}".formatted(isLarge), writer);
+    node.post("/v1/objects/teller/t/open", "", writer);
+
+    post(1, Change.NOTHING, Ending.ERROR);
+    post(1, Change.NOTHING, Ending.SUCCESS);
+    post(1, Change.NOTHING, Ending.SUCCESS);
+    assertThat(seen().runs()).isEqualTo(2);
+    for (String header : List.of("Forged: 1", "Signature: 1", "Signature: 2")) {
+      node.post("/v1/http/teller/t/hook", "NOTHING", "Idempotency-Key: e", header);
+    }
+    assertThat(seen().runs()).isEqualTo(4);
+  }
+
+  /** Expected to fail: see journal/kept-instances-and-keys.md. */
+  @Test
+  void fieldsCannotBeComparedAndAForgeryGets200_theDeliveryApplies_expectedToFail() {
+    node.post(TALLY + "hold", "{\"isLarge\":true}", writer);
+    post(1, Change.NOTHING, Ending.SUCCESS);
+
+    post(1, Change.WRITE, Ending.SUCCESS);
+
+    assertThat(seen().written()).isZero();
   }
 
   private void call(Change change, Ending ending) {

@@ -12,9 +12,11 @@ import io.tenure.api.Rejected;
 import io.tenure.api.WebRequest;
 import io.tenure.api.WebResponse;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.Random;
+import java.util.WeakHashMap;
 
 /** A kept instance that changes what it is told to, and then ends its run as it is told to. */
 @KeepsInstance
@@ -46,8 +48,10 @@ public final class Tally extends DurableObject {
   private final DurableMap<Long> entries = map("entries", Long.class);
   private final Map<String, List<Change>> gathered = Map.of("all", new ArrayList<>());
 
-  /** It counts runs where no snapshot of the fields can see that. */
-  private final AtomicIntegerArray runs = new AtomicIntegerArray(1);
+  /** It is static, so that counting a run is no change of an instance's fields. */
+  private static final Map<Tally, Long> RUNS = Collections.synchronizedMap(new WeakHashMap<>());
+
+  private Object extra;
 
   public Tally() {
     // A constructor's timer is no change of the turn that happens to construct it.
@@ -58,8 +62,17 @@ public final class Tally extends DurableObject {
     entries.put("first", 1L);
   }
 
+  /** Gives it a field of which no snapshot can be sure. */
+  public void hold(boolean isLarge) {
+    extra = isLarge ? new long[20_000] : new Random(1);
+  }
+
+  public boolean holdsAnything() {
+    return extra != null;
+  }
+
   public int act(Change change, Ending ending) {
-    runs.incrementAndGet(0);
+    RUNS.merge(this, 1L, Long::sum);
     if (change.compareTo(Change.FIELD) >= 0) {
       gathered.get("all").add(change);
     }
@@ -92,7 +105,8 @@ public final class Tally extends DurableObject {
 
   @ReadOnly
   public Seen seen() {
-    return new Seen(runs.get(0), gathered.get("all").size(), written.get(), fired.get());
+    return new Seen(
+        RUNS.getOrDefault(this, 0L), gathered.get("all").size(), written.get(), fired.get());
   }
 
   /** Calls the tally "x" as a part of its own turn. */
@@ -105,7 +119,7 @@ public final class Tally extends DurableObject {
     @Public
     protected WebResponse onRequest(WebRequest request) {
       tell(Change.valueOf(request.text()), /* rollsBack= */ false);
-      return WebResponse.empty(200);
+      return WebResponse.empty(request.header("Forged").isPresent() ? 401 : 200);
     }
 
     public void tell(Change change, boolean rollsBack) {

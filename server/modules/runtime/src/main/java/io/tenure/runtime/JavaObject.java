@@ -52,8 +52,8 @@ sealed class JavaObject extends UserObject permits KeptJavaObject {
               admitsNoEdit(methodName, guarded)
                   ? ByteString.EMPTY
                   : method.invoke(receiverOf(methodName), values, arguments));
-      if (before != null && !before.isSameAs(new FieldSnapshot(target))) {
-        guarded.noteChangeOfFields();
+      if (before != null && before.provesUnchanged(target)) {
+        guarded.noteSameFields();
       }
       if (guarded.fault() == null) {
         saveSql();

@@ -107,7 +107,8 @@ public interface TurnState {
     return false;
   }
 
-  default void noteChangeOfFields() {}
+  /** Says that they are proven to be as before. Without this, they count as changed. */
+  default void noteSameFields() {}
 
   /** Has an effect write a response. Returns false unless this turn has started it. */
   default boolean streamEffect(String key) {

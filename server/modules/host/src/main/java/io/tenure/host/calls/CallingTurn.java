@@ -695,8 +695,12 @@ public final class CallingTurn {
   public void record(Turn saved, Outcome outcome) {
     if (hasPreparedCallees()) {
       TransactionRows.put(saved, decision);
-      if (!transaction.getProgress().getStepsList().stream().allMatch(ListedStep::getIsUnmarked)) {
+      List<ListedStep> steps = transaction.getProgress().getStepsList();
+      if (!steps.stream().allMatch(ListedStep::getIsUnmarked)) {
         saved.noteChange();
+      }
+      if (steps.stream().anyMatch(ListedStep::getMayHaveChangedFields)) {
+        saved.noteChangeOfCalleesFields();
       }
     }
     if (request.isOverAfter(outcome)) {

@@ -41,8 +41,8 @@ public final class Participant {
   /** If the object is still prepared after so long, its shard has some host take it up. */
   private static final long WAKE_MILLIS = 3_000;
 
-  /** The changes and the mark include those of the steps below it. */
-  private record Step(MessageId id, Changes changes, boolean isMarked) {}
+  /** Each part includes that of the steps below it. */
+  private record Step(MessageId id, Changes changes, boolean isMarked, boolean mayChangeFields) {}
 
   private static final class Lock {
     final TransactionId transaction;
@@ -152,18 +152,21 @@ public final class Participant {
       lock.outboxHead = turn.get(StateKeys.OUTBOX_HEAD);
     }
     assert isHeldBy(origin.getTransaction().getId()) && !isPrepared();
-    boolean isMarked =
-        turn.hasChanged()
-            || turn.hasChangedFields()
-            || (!lock.steps.isEmpty() && lock.steps.getLast().isMarked);
-    var step = new Step(activation.nextId(), changes, isMarked);
+    Step below = lock.steps.isEmpty() ? null : lock.steps.getLast();
+    var step =
+        new Step(
+            activation.nextId(),
+            changes,
+            turn.hasChanged() || (below != null && below.isMarked),
+            turn.mayHaveChangedFields() || (below != null && below.mayChangeFields));
     lock.steps.add(step);
     lock.heardNanos = context.nanoTime();
     return ListedStep.newBuilder()
         .setObject(activation.object())
         .setStep(step.id)
         .setBytes((int) changes.countedBytes())
-        .setIsUnmarked(!isMarked)
+        .setIsUnmarked(!step.isMarked)
+        .setMayHaveChangedFields(step.mayChangeFields)
         .build();
   }
 

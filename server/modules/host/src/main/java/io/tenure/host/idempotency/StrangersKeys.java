@@ -21,8 +21,9 @@ import io.tenure.wire.Status;
  * up its key, and no repeat runs. One with other headers may be a stranger's, and learns only that
  * the first has succeeded.
  *
- * <p>A kept instance's fields count too, unless it answers with 400 or above. They are compared,
- * since a success alone shows nothing: a handler may answer a forgery with 200.
+ * <p>A kept instance that answers with a status below 400 may have changed only its fields, so that
+ * uses up the key too. But a handler may answer a forgery with 200, so the key stays free if the
+ * fields are proven to be as before.
  */
 public final class StrangersKeys {
   private static final String WITHHELD =
@@ -54,11 +55,11 @@ public final class StrangersKeys {
     return record.build();
   }
 
-  /** Whether the turn with this outcome has changed anything. */
+  /** Whether the turn with this outcome may have changed anything. */
   public static boolean hasApplied(KeyRecord outcome, Turn turn) {
     return outcome.getStatus() == Status.OK
         && (turn.hasChanged()
-            || (turn.hasChangedFields()
+            || (turn.mayHaveChangedFields()
                 && WebCalls.answerIn(outcome.getValue())
                     .filter(answer -> answer.getStatus() < 400)
                     .isPresent()));

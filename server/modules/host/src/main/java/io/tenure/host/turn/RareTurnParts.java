@@ -38,7 +38,7 @@ final class RareTurnParts {
   Cancellations cancellations;
 
   boolean watchesFields;
-  boolean hasChangedFields;
+  boolean mayHaveChangedFields;
   boolean isStep;
   boolean deletesObject;
   long skipsEventsThrough;

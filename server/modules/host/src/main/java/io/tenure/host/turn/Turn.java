@@ -154,6 +154,7 @@ public final class Turn implements TurnState {
 
   public void watchFields() {
     rare().watchesFields = true;
+    rare().mayHaveChangedFields = true;
   }
 
   @Override
@@ -162,13 +163,17 @@ public final class Turn implements TurnState {
   }
 
   @Override
-  public void noteChangeOfFields() {
-    rare().hasChangedFields = true;
+  public void noteSameFields() {
+    rare().mayHaveChangedFields = false;
   }
 
-  /** False unless they were {@linkplain #watchFields watched}. */
-  public boolean hasChangedFields() {
-    return rare.hasChangedFields;
+  public void noteChangeOfCalleesFields() {
+    rare().mayHaveChangedFields = true;
+  }
+
+  /** Whether {@linkplain #watchFields watched} fields are not proven to be as before. */
+  public boolean mayHaveChangedFields() {
+    return rare.mayHaveChangedFields;
   }
 
   @Override

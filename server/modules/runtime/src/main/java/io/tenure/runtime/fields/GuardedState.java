@@ -151,8 +151,8 @@ public final class GuardedState implements TurnState {
   }
 
   @Override
-  public void noteChangeOfFields() {
-    state.noteChangeOfFields();
+  public void noteSameFields() {
+    state.noteSameFields();
   }
 
   public <T> T readRawSockets(Function<RawSocketState, T> read) {

@@ -204,7 +204,7 @@ final class ScriptRun {
       case "setTimer" -> ((KeptScriptObject) object).setTimer(in.number(), in.number());
       case "clearTimer" -> ((KeptScriptObject) object).timers.clear(in.number());
       case "changed" -> state.noteChange();
-      case "changedFields" -> state.noteChangeOfFields();
+      case "sameFields" -> state.noteSameFields();
       case "flush" -> {}
       case "now" -> answer.add(object.now().toEpochMilli());
       case "config" -> answer.add(object.config(in.text(), in.flag() ? in.text() : null));
