@@ -21,11 +21,22 @@ A refused host stays up and serves no objects. Ending the process would be loude
 
 Adding is certain if there is a default. Removing something that is stored by name is certain, since a reader sees the name and refuses or keeps it. Both together look like a rename. We first let any declared default excuse that, but a renamed member keeps its annotation, so only a default that the lost member did not have counts.
 
-Going back to a recorded shape is always allowed, or a rollback could not undo an added member. The readers still check each value, and refuse those that they have no meaning for.
+Going back to a recorded shape is allowed if the later ones were certain changes of it, or a rollback could not undo an added member. The readers still check each value, and refuse those that they have no meaning for.
 
-A deploy ignores the shapes of a type without objects, and those of messages and effects while no outbox has any. Without that, a developer would need a migration for a type that was never called. An object that is first written during such a deploy is left to the readers' check. A start with `--app` cannot make this exception, because hosts may not list objects, and we did not widen that right. `dev` deploys instead.
+The shards know which objects have outboxes, but not to which methods those lead. So only methods to which some part of the application may send are recorded. Otherwise a cluster could never change a method that only clients call.
 
-The shards know which objects have outboxes, but not to which methods those lead. So only methods to which the code can be seen to send are recorded. Otherwise a busy cluster could never change a method that only clients call.
+## When a shape stops counting
+
+At first a deploy ignored the shapes of a type without objects, and those of messages and effects while no outbox had any. That was one listing, and testers got [three wrong answers](bugs/shapes-are-waived-on-a-sample.md) past it.
+
+| Option | Why not |
+|---|---|
+| Close the places, list, and then deploy | It takes a second deployment, a command that dies leaves them closed, and a turn that has begun may still commit. It does nothing for backups |
+| A host tells the registry of a place's first use | Exact, but a first request, and so a failover, would wait for the registry |
+| Stamp each value with its writer's shape | It would serve outboxes, but every object would need a stamp too. The work would be refused instead of the deploy |
+| **A shape counts until the operator says otherwise** | Chosen. The one exception can be known: no host's code writes that message or effect, and none is stored |
+
+None of the others was built. A cluster of `dev` keeps the listing, since a developer would otherwise need a migration for a type that was never called. Its nodes say so through a system property. A start with `--app` has no exception at all, because hosts may not list objects.
 
 ## TypeScript
 

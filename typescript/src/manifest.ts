@@ -15,6 +15,8 @@ export interface Manifest {
   places: (Place | FieldDescription | EffectDescription)[];
   /** Fields that are checked but not compared, since their type or their class is not yet known. */
   looseFields: FieldDescription[];
+  /** The names of the methods to which it sends messages, or null if it computes one. */
+  sends: string[] | null;
 }
 
 export interface TypeDescription {
@@ -73,6 +75,8 @@ export interface MethodDescription {
   isReadOnly: boolean;
   isInternal: boolean;
   takesBytes: boolean;
+  /** Some optional member of its arguments has an `@ifAbsent`. */
+  hasOptionalDefaults?: true;
   arguments: Schema;
   result: Schema;
 }

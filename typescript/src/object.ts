@@ -231,7 +231,7 @@ export abstract class DurableObject<Event = unknown> {
     this.#turn.tell("attach", socket, isGiven, isGiven ? toSent(value, "the attachment") : "");
   }
 
-  /** What was last saved with this raw socket, if anything. Its type is not checked. */
+  /** What was last saved with this raw socket, if anything. Only a deploy checks its type. */
   protected attachmentOf<T = unknown>(socket: string): T | undefined {
     const [json] = this.#turn.ask("attachment", socket);
     return json === undefined ? undefined : (parseJson(json) as T);

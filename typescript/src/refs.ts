@@ -126,7 +126,9 @@ export class Reference {
         `the argument ${describePath(changed)} would arrive as a string, since it is not declared as a Uint8Array`,
       );
     }
-    return { fields: members.flat(), fit: arriving !== undefined };
+    const isMarked = arriving !== undefined && callee?.hasOptionalDefaults;
+    const sent = isMarked ? withAbsentMarked(callee.arguments, members) : members;
+    return { fields: sent.flat(), fit: arriving !== undefined };
   }
 }
 
@@ -134,9 +136,22 @@ function takesAnything(schema: Schema = {}): boolean {
   return Object.keys(schema).length === 0;
 }
 
+/** The arguments' names, each with its JSON. */
+type Members = (readonly [string, string])[];
+
+function parsed(members: Members): Record<string, unknown> {
+  return Object.fromEntries(members.map(([name, json]) => [name, parseJson(json)]));
+}
+
+function withAbsentMarked(schema: Schema, members: Members): Members {
+  const sent = parsed(members);
+  types.schemas.markAbsentMembers(schema, sent);
+  return Object.entries(sent).map(([name, value]) => [name, toSent(value, "an argument")]);
+}
+
 /** What the method would be called with, unless it would refuse these names and their JSON. */
-function asRead(schema: Schema, members: (readonly [string, string])[]): unknown {
-  const sent = Object.fromEntries(members.map(([name, json]) => [name, parseJson(json)]));
+function asRead(schema: Schema, members: Members): unknown {
+  const sent = parsed(members);
   try {
     return types.schemas.read(schema, sent, "dropIfNull");
   } catch {

@@ -110,3 +110,17 @@ test("a member's default is given to an earlier message, and not to a client's c
   expect(read("stored")).toEqual({ value: { id: "a", tags: ["new"] } });
   expect(() => read("strict")).toThrow(Mismatch);
 });
+
+test("an optional member's default is given to an earlier message, and not to one that omits it", async () => {
+  await readerOf([': ({ id: string; /** @ifAbsent "EUR" */ currency?: string } | null)[]']);
+  const schema = types.method("a", "m0")!.arguments;
+  const sent = { value: [{ id: "a" }, null, { id: "b", currency: "USD" }] };
+  const given = structuredClone(sent);
+  const read = (reading: string) => argumentsOf(schema, reading, JSON.stringify(sent));
+
+  expect(read("stored")).toEqual({ value: given.value.with(0, { id: "a", currency: "EUR" }) });
+  expect(read("strict")).toStrictEqual(given);
+  types.schemas.markAbsentMembers(schema, sent);
+  expect(read("stored")).toStrictEqual(given);
+  expect(types.method("a", "m0")!.hasOptionalDefaults).toBe(true);
+});

@@ -286,16 +286,19 @@ export class Describer {
     let part = "its arguments";
     try {
       this.#schemas.hasMetBytes = false;
+      this.#schemas.hasMetOptionalDefault = false;
       const args = this.#argumentsOf(signature);
       if (args === undefined) {
         throw problem("it must take one object of named arguments, as in ({ by }: { by: number })");
       }
       const takesBytes = this.#schemas.hasMetBytes;
+      const { hasMetOptionalDefault } = this.#schemas;
       part = "its result";
       return {
         isReadOnly: this.#decoratorArguments(declaration, "readOnly") !== undefined,
         isInternal,
         takesBytes,
+        ...(hasMetOptionalDefault ? { hasOptionalDefaults: true } : {}),
         arguments: args,
         result: this.#resultOf(signature),
       };

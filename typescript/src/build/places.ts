@@ -7,12 +7,16 @@ import { BuildProblem } from "./problem.js";
 import type { Sites } from "./sites.js";
 import { ShapeTable } from "./type-shapes.js";
 
+/** The host knows attachments as messages to a method of this name. */
+const ATTACHMENTS = "attachmentOf";
+
 /** Finds all the places in which a project leaves values: fields, messages and effects. */
 export class Places {
   readonly #checker: ts.TypeChecker;
   readonly #fields: FieldTypes;
   readonly #calls: ts.CallExpression[] = [];
   readonly #declarations: ts.CallExpression[];
+  readonly #attachmentReads: ts.CallExpression[];
   readonly #sends: ts.Type[];
   readonly #holders: Holder[] = [];
   readonly #claimed = new Set<ts.CallExpression>();
@@ -36,6 +40,9 @@ export class Places {
     sources.forEach(requireAttachedDefaults);
     sources.forEach(visit);
     this.#declarations = this.#calls.filter((call) => this.#fields.isDeclaration(call));
+    this.#attachmentReads = this.#calls.filter((call) =>
+      this.#fields.calls(call, "DurableObject", ATTACHMENTS),
+    );
     this.#sends = this.#calls
       .filter((call) => this.#fields.calls(call, "ObjectRef", "send"))
       .map((call) => this.#checker.getTypeAtLocation(call.arguments[0]!))
@@ -50,11 +57,10 @@ export class Places {
       .filter(ts.isClassLike)
       .filter((it) => it !== this.ours.get("DurableObject")!.valueDeclaration);
     this.#holders.push(holder);
-    for (const call of this.#declarations) {
-      if (ts.findAncestor(call, (node) => classes.some((it) => it === node))) {
-        this.#addField(call, holder);
-      }
-    }
+    const isOwn = (call: ts.Node) =>
+      ts.findAncestor(call, (node) => classes.some((it) => it === node));
+    this.#declarations.filter(isOwn).forEach((call) => this.#addField(call, holder));
+    this.#addAttachments(this.#attachmentReads.filter(isOwn), holder);
     this.#addCompiled(
       classes.filter((it) => it.getSourceFile().isDeclarationFile),
       holder,
@@ -62,7 +68,7 @@ export class Places {
     methods.forEach((method) => this.#addMessage(method, holder));
   }
 
-  finish(): Pick<Manifest, "places" | "looseFields"> {
+  finish(): Pick<Manifest, "places" | "looseFields" | "sends"> {
     // A mixin that declares its return type does not show which types have its fields.
     for (const call of this.#declarations.filter((each) => !this.#claimed.has(each))) {
       this.#looseFields.push(...this.#holders.map((holder) => this.#fields.ofCall(call, holder)));
@@ -71,7 +77,10 @@ export class Places {
     const effects = this.#calls
       .filter((call) => this.#checker.getResolvedSignature(call)?.declaration === effect)
       .flatMap((call) => this.#partsOfEffect(call));
-    return { places: [...this.#places, ...effects], looseFields: this.#looseFields };
+    const sends = this.#sends.every((it) => it.isStringLiteral())
+      ? [...new Set(this.#sends.map((it) => it.value))]
+      : null;
+    return { places: [...this.#places, ...effects], looseFields: this.#looseFields, sends };
   }
 
   #addField(call: ts.CallExpression, holder: Holder): void {
@@ -133,6 +142,30 @@ export class Places {
     });
   }
 
+  /** Their shape is that of the types as which the class reads them. They get no defaults. */
+  #addAttachments(reads: ts.CallExpression[], { name: type, given }: Holder): void {
+    const types = reads
+      .map((call) => this.#checker.getTypeAtLocation(withCast(call)))
+      .filter((it) => !(it.flags & (ts.TypeFlags.Any | ts.TypeFlags.Unknown)))
+      .map((it) => it.getNonNullableType());
+    if (types.length === 0) {
+      return;
+    }
+    const { shapes } = new ShapeTable([...new Set(types)], this.#checker, given);
+    const members = shapes.flatMap((it) => (it.kind === "struct" ? Object.values(it.members) : []));
+    for (const member of members.filter((it) => it.initial !== undefined)) {
+      member.ifAbsent = member.isOptional ? "IMPLIED" : "UNKNOWN";
+    }
+    this.#places.push({
+      language: "TYPESCRIPT",
+      type,
+      kind: "MESSAGE",
+      name: ATTACHMENTS,
+      version: 1,
+      shapes: { 1: shapes },
+    });
+  }
+
   #partsOfEffect(call: ts.CallExpression): EffectDescription[] {
     const given = this.#checker.getTypeAtLocation(call.arguments[0]!);
     const name = given.isStringLiteral() ? given.value : call.arguments[0]!.getText();
@@ -176,4 +209,9 @@ export class Places {
       }),
     );
   }
+}
+
+function withCast(node: ts.Node): ts.Node {
+  const { parent } = node;
+  return ts.isAsExpression(parent) || ts.isNonNullExpression(parent) ? withCast(parent) : node;
 }

@@ -23,6 +23,9 @@ export class TypeSchemas {
   /** Is set whenever a `Uint8Array` is met. */
   hasMetBytes = false;
 
+  /** Is set whenever an optional member with a default is met. */
+  hasMetOptionalDefault = false;
+
   /** The types that are being described, and the names of those that contain themselves. */
   readonly #open = new Set<ts.Type>();
   readonly #names = new Map<ts.Type, string>();
@@ -131,7 +134,11 @@ export class TypeSchemas {
     const initials = type.getProperties().flatMap((symbol) => {
       const text = ifAbsentOf(symbol);
       const { isRequired } = members.find(({ name }) => name === symbol.name)!;
-      return text && isRequired ? [[symbol.name, text] as const] : [];
+      if (!text || text === "undefined") {
+        return [];
+      }
+      this.hasMetOptionalDefault ||= !isRequired;
+      return [[symbol.name, text] as const];
     });
     return {
       type: "object",

@@ -10,7 +10,7 @@ export interface Schema {
   enum?: (string | number | boolean)[];
   /** The only value of a `bigint` literal, which `enum` could not hold. */
   "x-digits"?: string;
-  /** For an object: the JSON of each required member's `@ifAbsent`. */
+  /** For an object: the JSON of each member's `@ifAbsent`. */
   "x-if-absent"?: Record<string, string>;
   anyOf?: Schema[];
   $ref?: string;
@@ -49,6 +49,9 @@ export class Misfit {
  */
 export type UnknownMembers = "refuse" | "dropIfNull" | "keep";
 
+/** What becomes of an optional member that is absent, and has an `@ifAbsent`. */
+type AbsentMembers = "stayAbsent" | "getDefaults" | "becomeNull";
+
 const BASE64 = /^[A-Za-z0-9+/]*={0,2}$/;
 
 /** Checks parsed JSON against schemas, and converts it to the values that the types promise. */
@@ -61,7 +64,16 @@ export class Schemas {
 
   /** Returns the converted value, and leaves the given one as it is. It throws a `Misfit`. */
   read(schema: Schema, value: unknown, unknown: UnknownMembers): unknown {
-    return new Reading(this).read(schema, value, unknown, 0);
+    const absent = unknown === "dropIfNull" ? "getDefaults" : "stayAbsent";
+    return new Reading(this, absent).read(schema, value, unknown, 0);
+  }
+
+  /**
+   * Changes parsed arguments that fit the schema, so that they do not pass for those of earlier code.
+   * Each optional member that would get its default becomes null, which is read as absent.
+   */
+  markAbsentMembers(schema: Schema, value: unknown): void {
+    copyAddedNulls(new Reading(this, "becomeNull").read(schema, value, "dropIfNull", 0), value);
   }
 
   resolve(schema: Schema): Schema {
@@ -85,7 +97,10 @@ class Reading {
   /** Without these, each variant of a recursive union would read all that lies below it again. */
   #verdicts: Map<string, Map<unknown, Verdict>> | undefined;
 
-  constructor(private readonly schemas: Schemas) {}
+  constructor(
+    private readonly schemas: Schemas,
+    private readonly absent: AbsentMembers,
+  ) {}
 
   read(schema: Schema, value: unknown, unknown: UnknownMembers, depth: number): unknown {
     if (depth >= MOST_DEPTH) {
@@ -186,10 +201,16 @@ class Reading {
     for (const name in properties) {
       const member = properties[name]!;
       if (!Object.hasOwn(value, name)) {
-        const initial = unknown === "dropIfNull" ? initialOf(schema, name) : undefined;
-        if (initial !== undefined) {
+        const isRequired = required.includes(name);
+        const takesDefault = isRequired
+          ? unknown === "dropIfNull"
+          : this.absent !== "stayAbsent" && "x-if-absent" in schema && !this.#takesNull(member);
+        const initial = takesDefault ? initialOf(schema, name) : undefined;
+        if (initial !== undefined && !isRequired && this.absent === "becomeNull") {
+          setMember(result, name, null);
+        } else if (initial !== undefined) {
           setMember(result, name, this.#readPart(member, initial, name, unknown, depth));
-        } else if (required.includes(name)) {
+        } else if (isRequired) {
           throw at(name, new Misfit("is missing"));
         }
       } else if (value[name] === null && !required.includes(name) && !this.#takesNull(member)) {
@@ -241,7 +262,21 @@ class Reading {
   }
 }
 
-/** What a required member is in arguments that earlier code has sent without it. */
+function copyAddedNulls(from: unknown, to: unknown): void {
+  if (Array.isArray(from) && Array.isArray(to)) {
+    from.forEach((element, index) => copyAddedNulls(element, to[index]));
+  } else if (isPlainObject(from) && isPlainObject(to)) {
+    for (const [name, part] of Object.entries(from)) {
+      if (Object.hasOwn(to, name)) {
+        copyAddedNulls(part, to[name]);
+      } else if (part === null) {
+        setMember(to, name, null);
+      }
+    }
+  }
+}
+
+/** What a member is in arguments that earlier code has sent without it. */
 function initialOf({ "x-if-absent": texts = {} }: Schema, name: string): unknown {
   return Object.hasOwn(texts, name) ? parseJson(texts[name]!) : undefined;
 }

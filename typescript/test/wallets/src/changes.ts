@@ -93,6 +93,14 @@ export class Before extends DurableObject {
   #addedToALikeVariant = this.map<({ b: 1 } | { a?: 1; b: 1 })[]>("addedToALikeVariant");
   #sameVariants =
     this.map<({ a: string } | { b: string; a?: 1 } | { c: string })[]>("sameVariants");
+
+  isMuted({ socket }: { socket: string }) {
+    return this.attachmentOf<{ muted?: boolean }>(socket)?.muted;
+  }
+
+  ring() {
+    this.object("meter", "all").send("charge");
+  }
 }
 
 export class After extends DurableObject {
@@ -150,4 +158,8 @@ export class After extends DurableObject {
   #addedToALikeVariant = this.map<({ b: 1 } | { a?: 1; b: 1; c?: 1 })[]>("addedToALikeVariant");
   #sameVariants =
     this.map<({ a: string } | { b: string; a?: 1 } | { c: string; d?: 1 })[]>("sameVariants");
+
+  isMuted({ socket }: { socket: string }) {
+    return (this.attachmentOf(socket) as { isMuted?: boolean }).isMuted;
+  }
 }

@@ -43,6 +43,7 @@ class RepeatedRollbackTest {
   private HttpServer server;
   private volatile String failingStep = "";
   private volatile int failingStatus;
+  private volatile List<String> typesOfOtherHost = List.of("shop");
 
   @BeforeEach
   void deployThreeVersions(@TempDir Path folder) throws Exception {
@@ -80,6 +81,16 @@ class RepeatedRollbackTest {
     assertThat(commandWith(Duration.ofSeconds(10)).rollBack().getBase()).isEqualTo(versions.get(1));
   }
 
+  @Test
+  void aHostHasNoJarsOfItsOwn_aRollbackToThoseIsRefused() throws Exception {
+    var _ = command().rollBack();
+    var _ = command().rollBack();
+    typesOfOtherHost = List.of();
+
+    assertThatThrownBy(command()::rollBack).hasMessageContaining("the hosts [other] have none");
+    assertThat(command().present().getBase()).isEqualTo(versions.get(0));
+  }
+
   private void failAfter(String step, int status) {
     failingStatus = status;
     failingStep = step;
@@ -104,11 +115,17 @@ class RepeatedRollbackTest {
     }
   }
 
+  private static CodeReply replyWith(List<String> types) {
+    return CodeReply.newBuilder().addTypes(CodeReply.Types.newBuilder().addAllNames(types)).build();
+  }
+
   private ByteString answerTo(String step, ByteString argument) {
     if (!registry.methods().contains(step)) {
-      CodeReply loaded =
-          CodeReply.newBuilder().addTypes(CodeReply.Types.newBuilder().addNames("shop")).build();
-      return DeployReport.newBuilder().putHosts("host", loaded).build().toByteString();
+      return DeployReport.newBuilder()
+          .putHosts("host", replyWith(List.of("shop")))
+          .putHosts("other", replyWith(typesOfOtherHost))
+          .build()
+          .toByteString();
     }
     Outcome outcome =
         registry

@@ -145,6 +145,34 @@ class DeadLettersTest {
   }
 
   @Test
+  void onlyALetterIsLeft_aDeployIsToldOfPendingWork() {
+    post("bad1");
+    world.runFor(120_000);
+
+    var stored = Listings.at(bench.cluster, bench.cluster.edges.getFirst()).storedWork();
+    world.runFor(5000);
+
+    assertThat(stored).isCompletedWithValueMatching(it -> it.getHasPendingWork());
+  }
+
+  @Test
+  void resentEffectCannotBeRead_itIsANewLetter() {
+    bench.call("mailer/from", "start", Map.of("token", "bad1"));
+    world.runFor(60_000);
+
+    Mailer.REFUSES_INPUTS.set(true);
+    try {
+      resend(0, 1);
+      world.runFor(60_000);
+    } finally {
+      Mailer.REFUSES_INPUTS.remove();
+    }
+
+    assertThat(operator.lettersOf("from")).extracting(DeadLetter::getNumber).containsExactly(2L);
+    assertThat(Mailer.EFFECT_KEYS.get()).hasSize(5);
+  }
+
+  @Test
   void manyMessagesFail_theyAreKeptInAFewRounds_andListedAndResentInOrder() {
     List<String> tokens = numbered("bad", 600);
     post(tokens.toArray(String[]::new));

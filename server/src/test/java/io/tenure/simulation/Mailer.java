@@ -18,7 +18,16 @@ public final class Mailer extends DurableObject {
   /** The key of each run of an effect in this thread's simulation. */
   static final ThreadLocal<List<String>> EFFECT_KEYS = ThreadLocal.withInitial(ArrayList::new);
 
+  /** While it is set, no effect's input can be read. */
+  static final ThreadLocal<Boolean> REFUSES_INPUTS = ThreadLocal.withInitial(() -> false);
+
   record Errand(String token) implements Effect {
+    Errand {
+      if (REFUSES_INPUTS.get()) {
+        throw new IllegalArgumentException("another form");
+      }
+    }
+
     @Override
     public String run(Context context) {
       EFFECT_KEYS.get().add(context.key());

@@ -10,11 +10,13 @@ import io.tenure.runtime.shapes.ShapeHistory;
 import io.tenure.runtime.shapes.Written;
 import io.tenure.wire.RegistryCalls;
 import io.tenure.wire.ShapeOffer;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -39,51 +41,87 @@ final class RecordedShapes {
 
   /** Records the shapes of code that is about to run, or throws {@link CodeRefused}. */
   void admit(ShapeOffer offer) {
-    List<Place> places =
-        offer.getShapesList().stream()
-            .flatMap(bytes -> read(() -> ShapeBytes.placesIn(bytes)).stream())
-            .distinct()
-            .toList();
-    List<Objection> objections = offer.getIsDeployed() ? List.of() : history.objectionsTo(places);
+    List<Place> places = placesIn(offer.getShapesList());
+    List<Place> running = placesIn(offer.getRunningShapesList());
+    // An earlier release has recorded fewer of the running code's places.
+    ShapeHistory known = history.with(running);
+    Set<Written> stillWritten = Set.copyOf(ShapeHistory.EMPTY.with(running).entries());
+    List<Objection> objections = offer.getIsDeployed() ? List.of() : known.objectionsTo(places);
     List<Objection> binding =
-        objections.stream().filter(it -> mayHaveValues(it.earlier(), offer)).toList();
+        objections.stream().filter(it -> mayHaveValues(it.earlier(), offer, stillWritten)).toList();
     if (!binding.isEmpty()) {
-      throw new CodeRefused(refusalFor(binding));
+      throw new CodeRefused(refusalFor(binding, offer));
     }
     Set<Written> waived = objections.stream().map(Objection::earlier).collect(Collectors.toSet());
-    save(history.without(waived::contains).with(places));
+    save(known.without(waived::contains).with(places));
   }
 
-  /** Each name is that of a type, or the label of a place. */
-  void forget(List<String> names) {
+  /**
+   * Drops the shapes of these types or places, except those with which code goes on writing. Code
+   * that a host waits to run is recorded after those, so that they no longer stand in its way.
+   */
+  void forget(List<String> names, ShapeOffer hosts) {
     for (String name : names) {
       if (!has(name)) {
         throw new CodeRefused("the cluster has recorded no shape of " + name);
       }
     }
-    save(history.without(it -> isAmong(it, names)));
+    ShapeHistory rest = history.without(it -> isAmong(it, names));
+    List<Place> running = placesIn(hosts.getRunningShapesList());
+    List<Place> present = placesIn(hosts.getShapesList());
+    Set<String> freedTypes =
+        history.entries().stream()
+            .filter(it -> isAmong(it, names))
+            .map(Written::type)
+            .collect(Collectors.toCollection(HashSet::new));
+    rest.objectionsTo(present).forEach(it -> freedTypes.remove(it.earlier().type()));
+    Predicate<Place> isNamed = it -> names.contains(it.label()) || names.contains(it.type());
+    List<Place> waiting =
+        present.stream()
+            .filter(it -> isNamed.test(it) || freedTypes.contains(it.type()))
+            .filter(it -> !running.contains(it))
+            .toList();
+    save(rest.with(running.stream().filter(isNamed).toList()).with(waiting));
+  }
+
+  private static List<Place> placesIn(List<ByteString> lists) {
+    return lists.stream()
+        .flatMap(bytes -> read(() -> ShapeBytes.placesIn(bytes)).stream())
+        .distinct()
+        .toList();
   }
 
   boolean has(String name) {
     return history.entries().stream().anyMatch(it -> isAmong(it, List.of(name)));
   }
 
-  private static boolean mayHaveValues(Written earlier, ShapeOffer offer) {
+  /**
+   * That nothing is stored at one moment proves little. The running code writes until its hosts
+   * have changed, and a restore can bring back any object's state, though not its outbox.
+   */
+  private static boolean mayHaveValues(
+      Written earlier, ShapeOffer offer, Set<Written> stillWritten) {
     if (isAmong(earlier, offer.getForgottenList())) {
       return false;
     } else if (!offer.hasStored()) {
       return true;
     }
-    return earlier.isPendingWork()
-        ? offer.getStored().getHasPendingWork()
-        : offer.getStored().getTypesList().contains(earlier.type());
+    boolean mayBeStored =
+        earlier.isPendingWork()
+            ? offer.getStored().getHasPendingWork()
+            : offer.getStored().getTypesList().contains(earlier.type());
+    boolean mayComeLater =
+        !earlier.isPendingWork()
+            || !offer.getHasAllRunningShapes()
+            || stillWritten.contains(earlier);
+    return mayBeStored || (mayComeLater && !offer.getIsForDevelopment());
   }
 
   private static boolean isAmong(Written written, List<String> names) {
     return names.contains(written.label()) || names.contains(written.type());
   }
 
-  private static String refusalFor(List<Objection> objections) {
+  private static String refusalFor(List<Objection> objections, ShapeOffer offer) {
     Map<String, String> byLabel = new LinkedHashMap<>();
     objections.forEach(it -> byLabel.putIfAbsent(it.earlier().label(), it.text()));
     var text = new StringBuilder(RegistryCalls.UNCERTAIN);
@@ -91,9 +129,12 @@ final class RecordedShapes {
     if (byLabel.size() > MOST_NAMED) {
       text.append("\n  There are %d more.".formatted(byLabel.size() - MOST_NAMED));
     }
+    boolean isDeploy = offer.hasStored() || offer.getRunningShapesCount() > 0;
     return text
-        + "\nIf you know that no such values are stored, say so with ./tenure deploy --forget '%s'"
-            .formatted(byLabel.keySet().iterator().next().replace("'", "'\\''"));
+        + "\nIf you know that no such values are stored, %s --forget '%s'"
+            .formatted(
+                isDeploy ? "repeat the deploy with" : "say so with ./tenure deploy",
+                byLabel.keySet().iterator().next().replace("'", "'\\''"));
   }
 
   private void save(ShapeHistory next) {

@@ -129,7 +129,8 @@ public final class Registry implements ObjectType {
     var migrations = new RecordedMigrations(state);
     var shapes = new RecordedShapes(state);
     List<String> names = offer.getForgottenList();
-    shapes.forget(names.stream().filter(it -> shapes.has(it) || !migrations.has(it)).toList());
+    shapes.forget(
+        names.stream().filter(it -> shapes.has(it) || !migrations.has(it)).toList(), offer);
     migrations.forget(names);
     return ByteString.EMPTY;
   }

@@ -14,10 +14,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Versions of the cell wallet.state follow each other. A type is written as "name:scalar …". */
 class RecordedShapesTest {
   private static final String ACCEPTED = "";
+  private static final StoredWork IDLE = StoredWork.newBuilder().addTypes("wallet").build();
+  private static final StoredWork BUSY = IDLE.toBuilder().setHasPendingWork(true).build();
 
   private final MemoryState state = new MemoryState();
 
@@ -79,25 +83,95 @@ class RecordedShapesTest {
   }
 
   @Test
-  void noObjectIsStored_orTheOperatorSaysSo_theEarlierShapeNoLongerCounts() {
+  void noObjectIsStoredInDevelopment_orTheOperatorSaysSo_theEarlierShapeNoLongerCounts() {
     StoredWork others = StoredWork.newBuilder().addTypes("chat").build();
-    StoredWork wallets = StoredWork.newBuilder().addTypes("wallet").build();
-    accept(cell("a:text"), cell("b:text").setStored(others), cell("b:text more:text"));
+    accept(cell("a:text"), inDevelopment(cell("b:text"), others), cell("b:text more:text"));
 
-    assertThat(verdictOn(cell("c:text").setStored(wallets))).contains("lost 'b'");
+    assertThat(verdictOn(inDevelopment(cell("c:text"), IDLE))).contains("lost 'b'");
     accept(cell("c:text").addForgotten("wallet.state"), cell("c:text most:text"));
-    new RecordedShapes(state).forget(List.of("wallet"));
+    new RecordedShapes(state).forget(List.of("wallet"), ShapeOffer.getDefaultInstance());
     assertThat(verdictOn(cell("d:text"))).isEqualTo(ACCEPTED);
   }
 
   @Test
-  void messagesArgumentsChange_thatIsRefusedOnlyIfOneMayBePending() {
-    StoredWork idle = StoredWork.newBuilder().addTypes("wallet").build();
-    StoredWork busy = idle.toBuilder().setHasPendingWork(true).build();
-    accept(message(0, "a:text"), message(1, "b:text").setStored(busy));
+  void noObjectIsStored_theShapeStillCounts_sinceOneMayBeWrittenOrRestored() {
+    accept(cell("a:text"));
 
-    assertThat(verdictOn(message(0, "c:text").setStored(busy))).contains("until none is pending");
-    assertThat(verdictOn(message(1, "c:text").setStored(idle))).isEqualTo(ACCEPTED);
+    assertThat(verdictOn(replacing(cells(), cell("b:text"), StoredWork.getDefaultInstance())))
+        .contains("lost 'a'", "repeat the deploy with --forget 'wallet.state'");
+  }
+
+  @Test
+  void messagesArgumentsChangeInDevelopment_thatIsRefusedOnlyIfOneMayBePending() {
+    accept(message(0, "a:text"), inDevelopment(message(1, "b:text"), BUSY));
+
+    assertThat(verdictOn(inDevelopment(message(0, "c:text"), BUSY)))
+        .contains("until none is pending");
+    assertThat(verdictOn(inDevelopment(message(1, "c:text"), IDLE))).isEqualTo(ACCEPTED);
+  }
+
+  @Test
+  void messagesArgumentsChange_thatIsAcceptedOnlyIfNoneIsPendingAndNoHostCanSendOne() {
+    accept(message(1, "a:text"));
+    ShapeOffer.Builder next = message(1, "b:text");
+
+    assertThat(verdictOn(replacing(message(1, "a:text"), next, IDLE))).contains("lost 'a'");
+    assertThat(verdictOn(replacing(message(0, "a:text"), next, BUSY))).contains("lost 'a'");
+    assertThat(verdictOn(replacing(message(0, "a:text"), next, IDLE).clearHasAllRunningShapes()))
+        .contains("lost 'a'");
+    accept(replacing(message(0, "a:text"), next, IDLE));
+  }
+
+  @Test
+  void anEarlierReleaseHasNotRecordedWhatTheRunningCodeWrites_itCountsAllTheSame() {
+    assertThat(verdictOn(replacing(message(1, "a:text"), message(1, "a:number"), BUSY)))
+        .contains("'a' was stored as text");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"MESSAGE", "EFFECT"})
+  void pendingWorkLosesAMember_itIsRefused_butARollbackIsNot(Place.Kind kind) {
+    ShapeOffer.Builder first = offerOf(place(kind, 1, Map.of(1, table("a:text b:text"))));
+    accept(first, offerOf(place(kind, 1, Map.of(1, table("a:text b:text c:text")))), first);
+
+    assertThat(verdictOn(offerOf(place(kind, 1, Map.of(1, table("a:text")))))).contains("has lost");
+  }
+
+  @Test
+  void migrationIsDroppedAndTheNewTypeStays_itIsRefused_unlessARollbackHasComeBetween() {
+    accept(cell("cents:number"), cell("cents:number", "cents:number currency:text"));
+
+    assertThat(verdictOn(cell("cents:number currency:text"))).contains("values of version 2");
+    accept(cell("cents:number"), cell("cents:number note:text"));
+  }
+
+  @Test
+  void shapesAreForgottenWithoutADeploy_thatOfTheRunningCodeStillCounts() {
+    accept(cell("a:text old:text"), cell("a:text"));
+
+    forget("wallet.state", cell("a:text"), cell("a:text"));
+
+    assertThat(verdictOn(cell("a:number"))).contains("'a' was stored as text");
+    accept(cell("a:text new:text"));
+  }
+
+  @Test
+  void shapesAreForgottenWhileAHostWaits_itsCodeIsAccepted_andGoingBackIsNot() {
+    accept(cell("a:text"));
+
+    forget("wallet.state", cell("a:text"), cell("a:number"));
+
+    accept(cell("a:number"));
+    assertThat(verdictOn(cell("a:text"))).contains("'a' was stored as number");
+  }
+
+  @Test
+  void lostFieldIsForgottenWhileAHostWaits_itsCodeIsAccepted() {
+    accept(cells("balance"));
+
+    forget("wallet.balance", cells("balance"), cells("credit"));
+
+    accept(cells("credit"));
   }
 
   @Test
@@ -105,6 +179,22 @@ class RecordedShapesTest {
     accept(cell("id:text").setIsDeployed(true), cell("id:number").setIsDeployed(true));
 
     assertThat(verdictOn(cell("id:number note:text"))).contains("'id' was stored as text");
+  }
+
+  private void forget(String name, ShapeOffer.Builder running, ShapeOffer.Builder waiting) {
+    new RecordedShapes(state).forget(List.of(name), replacing(running, waiting, IDLE).build());
+  }
+
+  private static ShapeOffer.Builder inDevelopment(ShapeOffer.Builder offer, StoredWork stored) {
+    return offer.setStored(stored).setIsForDevelopment(true);
+  }
+
+  private static ShapeOffer.Builder replacing(
+      ShapeOffer.Builder running, ShapeOffer.Builder next, StoredWork stored) {
+    return next.clone()
+        .setStored(stored)
+        .addAllRunningShapes(running.getShapesList())
+        .setHasAllRunningShapes(true);
   }
 
   private void accept(ShapeOffer.Builder... offers) {

@@ -101,14 +101,17 @@ public final class ObjectLister {
     return storedWork().thenApply(stored -> new TreeSet<>(stored.getTypesList()));
   }
 
-  private CompletableFuture<StoredWork> storedWork() {
+  public CompletableFuture<StoredWork> storedWork() {
     var lister = new ObjectLister(context, groupClient, /* awaitsVerdicts= */ false);
     Set<String> types = new TreeSet<>();
     Set<String> senders = new TreeSet<>();
     return CompletableFuture.allOf(
             lister.addTypes(ListNames.newBuilder(), types),
-            lister.addTypes(ListNames.newBuilder().setHasDeadLetters(true), types),
-            lister.addTypes(ListNames.newBuilder().setWakesSoon(true), senders))
+            // Work that fails leaves its outbox and becomes a letter, so letters are listed last.
+            lister
+                .addTypes(ListNames.newBuilder().setWakesSoon(true), senders)
+                .thenCompose(
+                    _ -> lister.addTypes(ListNames.newBuilder().setHasDeadLetters(true), senders)))
         .thenApply(
             _ -> {
               types.addAll(senders);

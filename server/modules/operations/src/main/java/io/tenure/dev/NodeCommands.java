@@ -46,6 +46,8 @@ record NodeCommands(
     command.add("-XX:CICompilerCount=" + compilers(availableCores(), nodes.size()));
     // A cluster on a developer's machine mostly idles, and should not take gigabytes for that.
     command.add("-Dtenure.heapReserveMib=0");
+    // A type that has nothing stored at the moment may then change freely.
+    command.add("-Dtenure.development=true");
     // Native libraries are unpacked there, and a node that is killed leaves its copies behind.
     command.add("-Djava.io.tmpdir=" + folder.scratch());
     command.addAll(jvmOptions);

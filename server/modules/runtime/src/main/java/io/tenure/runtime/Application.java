@@ -30,6 +30,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
@@ -196,12 +197,15 @@ public final class Application {
   public synchronized List<Place> places() {
     if (places == null) {
       List<Place> found = new ArrayList<>();
+      Predicate<String> sentByJars = _ -> false;
       if (loader != null && !types.isEmpty()) {
         JavaPlaces.Found inJars = JavaPlaces.of(loader.afresh(), this::inspectAllIn);
         found.addAll(inJars.places());
         migrationsOfJars = inJars.migrations();
+        sentByJars = inJars.sends();
       }
       new TreeMap<>(scriptTypes).values().forEach(type -> found.addAll(type.places()));
+      SentNames.markReceivers(found, sentByJars, scripts);
       places = found.stream().distinct().toList();
     }
     return places;

@@ -1,5 +1,8 @@
 package io.tenure.runtime;
 
+import io.tenure.api.Cell;
+import io.tenure.api.DurableLog;
+import io.tenure.api.DurableMap;
 import io.tenure.api.Effect;
 import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.sandbox.OwnThreads;
@@ -13,42 +16,45 @@ import io.tenure.runtime.values.ValueCodec;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
-import java.lang.classfile.constantpool.PoolEntry;
-import java.lang.classfile.constantpool.StringEntry;
+import java.lang.reflect.Field;
+import java.lang.reflect.ParameterizedType;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Finds what the Java types of some jars store and send. That runs constructors and static
  * initializers, so it is done in classes of their own, which are thrown away.
  */
 final class JavaPlaces {
-  record Found(List<Place> places, List<DeclaredMigration> migrations) {}
+  record Found(List<Place> places, List<DeclaredMigration> migrations, Predicate<String> sends) {}
 
   private static final Duration TIME_LIMIT = Duration.ofSeconds(30);
 
-  /** A name that suits a constructor which expects a number, too. */
-  private static final String SAMPLE_NAME = "0";
+  /** A constructor may parse its name, so each is tried until it takes one. */
+  private static final List<String> SAMPLE_NAMES =
+      List.of("0", new UUID(0, 0).toString(), "2000-01-01", "0/0", "0:0", "0-0");
+
+  private static final Set<Class<?>> FIELD_CLASSES =
+      Set.of(Cell.class, DurableMap.class, DurableLog.class);
 
   private final JarLoader loader;
   private final DeclaredTypes types;
   private final List<Place> places = new ArrayList<>();
   private final List<DeclaredMigration> migrations = new ArrayList<>();
 
-  /** A method to which the code sends has its name here, even if it is given by a reference. */
-  private final Set<String> texts = new HashSet<>();
-
+  private final SentNames sends = new SentNames();
   private final Set<String> records = new TreeSet<>();
 
   private JavaPlaces(JarLoader loader) {
@@ -107,17 +113,13 @@ final class JavaPlaces {
     } catch (UnfitValue e) {
       throw new ApplicationException(e.getMessage(), e);
     }
-    return new Found(List.copyOf(places), List.copyOf(migrations));
+    return new Found(List.copyOf(places), List.copyOf(migrations), sends);
   }
 
   private void scan(byte[] classFile) {
     try {
       ClassModel model = ClassFile.of().parse(classFile);
-      for (PoolEntry entry : model.constantPool()) {
-        if (entry instanceof StringEntry text) {
-          texts.add(text.stringValue());
-        }
-      }
+      sends.add(model);
       if (model.superclass().filter(it -> it.name().equalsString("java/lang/Record")).isPresent()
           && !model.interfaces().isEmpty()) {
         records.add(model.thisClass().asInternalName().replace('/', '.'));
@@ -128,16 +130,44 @@ final class JavaPlaces {
   }
 
   private void addType(String name, UserType type) {
-    var survey = new FieldSurvey(type, name + "/" + SAMPLE_NAME);
+    FieldSurvey survey = surveyOf(name, type);
     if (survey.refusedCell().isPresent()) {
       throw new ApplicationException(type.className() + ": " + survey.refusedCell().get());
     }
     places.addAll(survey.fields.places(name));
+    if (survey.failure().isPresent()) {
+      addDeclaredFields(name, type.javaClass());
+    }
     migrations.addAll(survey.migrations(name));
     for (String method : new TreeSet<>(type.methods())) {
       if (!type.readOnlyMethods().contains(method)) {
         List<Shape> shape = TypeShapes.ofArguments(types, type.method(method).parameters());
-        add(name, Place.Kind.MESSAGE, method, texts.contains(method), shape);
+        add(name, Place.Kind.MESSAGE, method, sends.test(method), shape);
+      }
+    }
+  }
+
+  private static FieldSurvey surveyOf(String name, UserType type) {
+    FieldSurvey first = null;
+    for (String sample : SAMPLE_NAMES) {
+      var survey = new FieldSurvey(type, name + "/" + sample);
+      if (survey.failure().isEmpty() || survey.refusedCell().isPresent()) {
+        return survey;
+      }
+      first = first == null ? survey : first;
+    }
+    return first;
+  }
+
+  /** Without the constructor, only the class's own fields show what it stores. */
+  private void addDeclaredFields(String name, Class<?> type) {
+    for (Class<?> each = type; each != null; each = each.getSuperclass()) {
+      for (Field field : each.getDeclaredFields()) {
+        if (FIELD_CLASSES.contains(field.getType())
+            && field.getGenericType() instanceof ParameterizedType generic) {
+          List<Shape> shape = new ValueCodec(types, generic.getActualTypeArguments()[0]).shapes();
+          add(name, Place.Kind.PACKAGE, field.getName(), /* isWritten= */ true, shape);
+        }
       }
     }
   }

@@ -644,7 +644,9 @@ class AddedFieldsTest {
     assertThat(droppedBy(Base.class, former)).containsExactly("Base.size");
     assertThat(droppedBy(EarlierBean.class, former)).containsExactly("EarlierBean.size");
     assertThat(droppedBy(Earlier.class, former)).isEmpty();
-    assertThat(codecOf(Base.class).decodeForMigration(former)).extracting("id").isEqualTo("a");
+    assertThat(codecOf(Base.class).decodeForMigration(former, _ -> {}))
+        .extracting("id")
+        .isEqualTo("a");
   }
 
   @Test

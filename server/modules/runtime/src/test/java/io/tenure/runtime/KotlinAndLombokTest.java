@@ -403,7 +403,8 @@ class KotlinAndLombokTest {
 
     assertThatThrownBy(() -> codecOf("InDuration").decode(former))
         .hasMessageContainingAll("InDuration.wait", "write a migration");
-    assertThat(codecOf("InDuration").decodeForMigration(former)).hasToString("InDuration(wait=5s)");
+    assertThat(codecOf("InDuration").decodeForMigration(former, _ -> {}))
+        .hasToString("InDuration(wait=5s)");
     assertThat(codecOf("InMillis").decode(former)).hasToString("InMillis(wait=10000000000)");
   }
 

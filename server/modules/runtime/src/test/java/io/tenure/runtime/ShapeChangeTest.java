@@ -75,6 +75,19 @@ class ShapeChangeTest {
     }
   }
 
+  public static final class Doubled extends DurableObject {
+    private final DurableMap<Cents> prices =
+        map("prices", Cents.class).migrate(1, Cents.class, old -> new Cents(old.amount() * 2));
+
+    public void put(String id) {
+      prices.put(id, new Cents(1));
+    }
+
+    public Cents get(String id) {
+      return prices.get(id);
+    }
+  }
+
   record Wallet(Object content) {}
 
   public static final class InCents extends DurableObject {
@@ -213,6 +226,14 @@ class ShapeChangeTest {
     assertThat(run(Second.class, "all", "")).isEqualTo("{'a':{'amount':999},'b':{'amount':1000}}");
     assertThat(run(Third.class, "all", ""))
         .isEqualTo("{'a':{'amount':999,'currency':'EUR'},'b':{'amount':1000,'currency':'EUR'}}");
+  }
+
+  @Test
+  void memberWasRemovedBeforeAMigration_itsValuesAreStillRead_andNotReplaced() {
+    run(WithCurrency.class, "put", "{'id':'a'}");
+
+    assertThat(run(Doubled.class, "get", "{'id':'a'}")).isEqualTo("{'amount':4}");
+    assertThat(run(Doubled.class, "put", "{'id':'a'}")).contains("needs a migration", "currency");
   }
 
   @Test

@@ -159,6 +159,51 @@ class JavaPlacesTest {
         .allMatch(it -> it.text().contains("lost 'fax' in one part and gained 'off'"));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          String unused = "onA";                                                   | 0 | 0
+          object("box", kind).send("onA", Map.of());                               | 1 | 0
+          var box = object("box", "b"); box.send("onA", Map.of());                 | 1 | 0
+          object("box", "b").send("on" + kind, Map.of());                          | 1 | 1
+          var box = object("box", "b"); box.send("onA", null); box.send(kind, null); | 1 | 1
+          """)
+  void messageMayBeSent_itsShapeIsWritten(String code, int first, int second) throws IOException {
+    String source =
+        """
+        public static class Box extends DurableObject {
+          public void onA() {}
+          public void onB() {}
+          public void pass(String kind) { %s }
+        }
+        """;
+
+    assertThat(load(source.formatted(code)).places())
+        .extracting(Place::name, Place::version)
+        .contains(tuple("onA", first), tuple("onB", second));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"java.util.UUID.fromString(name()), .migrate(1", "name().substring(99), throws"})
+  void constructorThrowsAboveItsCell_aRenamedMemberIsRefusedAllTheSame(String code, String advice)
+      throws IOException {
+    String source =
+        """
+        public record Money(long %s) {}
+        public static class Purse extends DurableObject {
+          final Object owner = %s;
+          final Cell<Money> money = cell("money", Money.class);
+        }
+        """;
+    var history = ShapeHistory.EMPTY.with(load(source.formatted("euros", code)).places());
+
+    assertThat(history.objectionsTo(load(source.formatted("cents", code)).places()))
+        .singleElement()
+        .satisfies(it -> assertThat(it.text()).contains("lost 'euros'", advice));
+  }
+
   @Test
   void jarIsLoaded_noTurnHasToSearchItForConstants() throws IOException {
     Application application =

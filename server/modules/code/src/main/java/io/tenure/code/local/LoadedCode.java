@@ -53,6 +53,9 @@ public final class LoadedCode implements CodeLoader {
   /** By then the turns of a replaced version have ended, and its objects have been released. */
   private static final Duration RETIREMENT_DELAY = Duration.ofSeconds(30);
 
+  /** {@code ./tenure dev} sets this for its nodes. */
+  private static final boolean IS_FOR_DEVELOPMENT = Boolean.getBoolean("tenure.development");
+
   private record State(Deployment deployment, List<Application> running, CodeVersion version) {}
 
   private final ScheduledExecutorService worker =
@@ -65,7 +68,7 @@ public final class LoadedCode implements CodeLoader {
 
   private volatile Admission admission;
 
-  /** Only the worker uses these five. */
+  /** Only the worker uses these six. */
   private final AdmittedShapes admitted;
 
   private final Map<Bundle, Application> loaded = new HashMap<>();
@@ -75,6 +78,7 @@ public final class LoadedCode implements CodeLoader {
 
   private List<SignedBundle> prepared = List.of();
   private Application own;
+  private ByteString refusedShapes = ByteString.EMPTY;
 
   private volatile State state;
 
@@ -158,14 +162,16 @@ public final class LoadedCode implements CodeLoader {
         .addAllNames(application.typeNames())
         .setShapes(shapesOf(application))
         .addAllMigrations(migrationsOf(application))
-        .addAllRunningMigrations(runningMigrations())
+        .addAllRunningMigrations(
+            admittedAndRunning().stream().flatMap(it -> migrationsOf(it).stream()).toList())
+        .addAllRunningShapes(admittedAndRunning().stream().map(this::shapesOf).toList())
+        .setRefusedShapes(refusedShapes)
+        .setIsForDevelopment(IS_FOR_DEVELOPMENT)
         .build();
   }
 
-  private List<SqlMigration> runningMigrations() {
-    return present().deployment() == CodeVersion.UNADMITTED
-        ? List.of()
-        : running().stream().flatMap(it -> migrationsOf(it).stream()).toList();
+  private List<Application> admittedAndRunning() {
+    return present().deployment() == CodeVersion.UNADMITTED ? List.of() : running();
   }
 
   private List<SqlMigration> migrationsOf(Application application) {
@@ -190,6 +196,7 @@ public final class LoadedCode implements CodeLoader {
         () -> {
           boolean ranOwn = running().contains(own);
           run(deployment, pieces);
+          refusedShapes = ByteString.EMPTY;
           if (ranOwn && !running().contains(own)) {
             afterRetirementDelay(this::resetOwnUnlessRunning);
           }
@@ -232,7 +239,9 @@ public final class LoadedCode implements CodeLoader {
 
   private void admitOrRetire(Application next) {
     try {
+      refusedShapes = shapesOf(next);
       admit(next, state.deployment(), /* isDeployed= */ false);
+      refusedShapes = ByteString.EMPTY;
       admitted.replaceWith(Stream.concat(Stream.of(next), running().stream()).toList());
     } catch (RuntimeException e) {
       next.retire();

@@ -13,6 +13,7 @@ import io.tenure.wire.DeadLetterPage;
 import io.tenure.wire.DeadLetterRequest;
 import io.tenure.wire.DeadLetterRequest.Action;
 import io.tenure.wire.OutboxHead;
+import io.tenure.wire.OutboxItem;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.util.ArrayList;
@@ -99,7 +100,9 @@ public record DeadLetterWork(OutboxOwner activation, Call call) implements TurnP
     if (letter.getItem().getIsPresenceChange()) {
       activation.resendPresence(turn, letter);
     } else {
-      activation.outbox().appendAgain(turn, letter.getItem());
+      OutboxItem item = letter.getItem();
+      boolean isEffect = item.getReceiver().isEmpty();
+      activation.outbox().appendAgain(turn, item.toBuilder().setIsResent(isEffect).build());
     }
   }
 

@@ -215,7 +215,13 @@ final class EffectRunner {
       }
     }
 
-    void ended(Outcome outcome) {
+    void ended(Outcome given) {
+      // With a hook it could not end either, since that reads the same input.
+      boolean mayWait = !item.getIsResent() || outbox.type().hasHook(ObjectType.EFFECT_HOOK);
+      Outcome outcome =
+          given instanceof Outcome.Unavailable why && !mayWait
+              ? new Outcome.Failed(why.detail())
+              : given;
       CallAnswer answer = Effects.answerOf(outcome);
       if (outcome instanceof Outcome.Unavailable
           || (answer instanceof CallAnswer.Failed && ++attempts < EffectRun.MAX_ATTEMPTS)) {

@@ -88,8 +88,8 @@ public final class DeployCommand implements Callable<Integer> {
       names = "--forget",
       paramLabel = "TYPE[.FIELD]",
       description =
-          "Your word that no values of its earlier shapes are stored. Without a PATH, only that is"
-              + " noted, as a host with a changed --app needs.")
+          "Your word that no values of its earlier shapes are stored. Without a PATH, it lets"
+              + " in a host's changed --app, and the running code's shapes still count for deploys.")
   List<String> forgotten = List.of();
 
   @Option(
@@ -147,11 +147,11 @@ public final class DeployCommand implements Callable<Integer> {
             newKeyFile, DeployKeys.publicFileOf(newKeyFile));
       } else if (onlyForgets()) {
         try (var edge = new EdgeClient(url, credentials, timeout)) {
-          new Deployer(edge, Signer.NOBODY, _ -> false, out::println)
-              .forgetting(forgotten)
-              .forget();
+          new Deployer(edge, Signer.NOBODY, _ -> false, _ -> {}).forgetting(forgotten).forget();
         }
-        out.printf("The cluster has forgotten the shapes of %s.%n", String.join(", ", forgotten));
+        out.printf(
+            "The cluster has forgotten the shapes of %s, apart from those that its hosts' code writes.%n",
+            String.join(", ", forgotten));
       } else {
         out.printf("Every call now runs %s.%n", Deployments.describe(run(out)));
       }

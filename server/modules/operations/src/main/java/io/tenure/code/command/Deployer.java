@@ -19,11 +19,13 @@ import io.tenure.wire.SignedDeployment;
 import io.tenure.yjs.Yjs;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * Takes a deploy through its steps: upload the bundle, have the hosts load it, make it the
@@ -59,10 +61,17 @@ public final class Deployer {
     return this;
   }
 
-  /** Has the registry drop those shapes, without a deploy. */
+  /** Has the registry drop those shapes, without a deploy. It keeps those of the hosts' code. */
   public void forget() {
-    ShapeOffer offer = ShapeOffer.newBuilder().addAllForgotten(forgotten).build();
-    var _ = edge.send(RegistryCalls.FORGET, offer.toByteString());
+    Deployment present = present();
+    DeployReport report = check(Deployments.running(present));
+    ShapeOffer.Builder offer = offerWithRunningShapes(report, present.getNumber());
+    report.getHostsMap().values().stream()
+        .flatMap(host -> host.getTypesList().stream())
+        .flatMap(it -> Stream.of(it.getShapes(), it.getRefusedShapes()))
+        .distinct()
+        .forEach(offer::addShapes);
+    var _ = edge.send(RegistryCalls.FORGET, offer.build().toByteString());
   }
 
   public Deployment present() {
@@ -127,6 +136,7 @@ public final class Deployer {
         throw new CodeRefused(
             "the hosts' --app jars have different types, so they would disagree on which names keep the old code. Deploy one version to all names first");
       }
+      requireOwnJars(report);
       next.addAllOwnTypes(commonTo(own));
     }
     requireStoredTypes(report, types);
@@ -146,7 +156,7 @@ public final class Deployer {
 
   /** During a rollout the earlier code goes on writing, also to places that are empty so far. */
   private ShapeOffer offerFor(Deployment deployment, DeployReport report) {
-    ShapeOffer.Builder offer = ShapeOffer.newBuilder().addAllForgotten(forgotten);
+    ShapeOffer.Builder offer = offerWithRunningShapes(report, deployment.getReplaces());
     List<CodeReply.Types> found =
         report.getHostsMap().values().stream().map(host -> host.getTypesList().getLast()).toList();
     found.stream().map(CodeReply.Types::getShapes).distinct().forEach(offer::addShapes);
@@ -158,7 +168,40 @@ public final class Deployer {
         .flatMap(it -> it.getRunningMigrationsList().stream())
         .distinct()
         .forEach(offer::addRunningMigrations);
+    offer.setIsForDevelopment(found.stream().allMatch(CodeReply.Types::getIsForDevelopment));
     return (deployment.getPercent() == 0 ? offer.setStored(report.getStored()) : offer).build();
+  }
+
+  /** A host that is behind may have code whose shapes have been forgotten since. */
+  private ShapeOffer.Builder offerWithRunningShapes(DeployReport report, long present) {
+    List<List<ByteString>> byHost =
+        report.getHostsMap().values().stream()
+            .filter(host -> host.getDeployment() == present)
+            .map(host -> host.getTypesList().getLast().getRunningShapesList())
+            .filter(shapes -> !shapes.isEmpty())
+            .toList();
+    return ShapeOffer.newBuilder()
+        .addAllForgotten(forgotten)
+        .addAllRunningShapes(byHost.stream().flatMap(List::stream).distinct().toList())
+        .setHasAllRunningShapes(
+            byHost.size() == report.getHostsCount() + report.getSilentHostsCount());
+  }
+
+  /** A host without --app serves a deployed bundle, and would stop if the hosts' own jars ran. */
+  private void requireOwnJars(DeployReport report) {
+    List<String> lacking =
+        new TreeMap<>(report.getHostsMap())
+            .entrySet().stream()
+                .filter(host -> host.getValue().getTypes(0).getNamesCount() == 0)
+                .map(Map.Entry::getKey)
+                .toList();
+    if (!lacking.isEmpty()
+        && lacking.size() < report.getHostsCount()
+        && !Bundles.isOwnJars(present().getBase())) {
+      throw new CodeRefused(
+          "this would run the jars of --app, and the hosts %s have none. Deploy those jars instead, or start these hosts with them"
+              .formatted(lacking));
+    }
   }
 
   /**

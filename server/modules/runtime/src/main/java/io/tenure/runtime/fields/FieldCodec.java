@@ -53,9 +53,7 @@ record FieldCodec(ValueCodec current, int version, Map<Integer, Migration> migra
     return ofType.isEmpty() ? ofType : OptionalLong.of(ofType.getAsLong() + version);
   }
 
-  /**
-   * See {@link ValueCodec#decodeKnownMembers}. A migration's old type must take the whole value.
-   */
+  /** See {@link ValueCodec#decodeKnownMembers}. */
   Object decode(ByteString stored, Consumer<String> onDropped) {
     int storedVersion = ValueCodec.versionOf(stored);
     if (storedVersion == version) {
@@ -67,7 +65,7 @@ record FieldCodec(ValueCodec current, int version, Map<Integer, Migration> migra
           "version %d is stored, and this code has version %d and no migration from that one"
               .formatted(storedVersion, version));
     }
-    Object old = migration.old().decodeForMigration(stored);
+    Object old = migration.old().decodeForMigration(stored, onDropped);
     if (old == null) {
       return null;
     }

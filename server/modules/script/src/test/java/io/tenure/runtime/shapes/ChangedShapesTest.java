@@ -3,11 +3,15 @@ package io.tenure.runtime.shapes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.runtime.Application;
+import io.tenure.runtime.Jars;
 import io.tenure.runtime.script.Projects;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,10 +20,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(300)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class ChangedShapesTest {
+  private final Path project = Projects.build("../typescript/test/wallets");
   private final List<Place> places;
 
   ChangedShapesTest() throws IOException, InterruptedException {
-    var application = Application.load(List.of(Projects.build("../typescript/test/wallets")));
+    var application = Application.load(List.of(project));
     places = ShapeBytes.placesIn(ShapeBytes.of(application.places()));
     application.retireScripts();
   }
@@ -93,6 +98,36 @@ class ChangedShapesTest {
   void renamedMemberHasAMigration_thereIsNoObjection(String field) {
     assertThat(objection("first", "renamed", field)).isNotEmpty();
     assertThat(objection("first", "migrated", field)).isEmpty();
+  }
+
+  @Test
+  void memberOfAnAttachmentIsRenamed_thereIsAnObjection() {
+    assertThat(objection("before", "after", Place.ATTACHMENTS))
+        .singleElement()
+        .asString()
+        .contains("A raw socket's attachment in before", "lost 'muted' and gained 'isMuted'");
+  }
+
+  @Test
+  void onlyTheOtherLanguageSendsToAMethod_itsShapeIsWritten(@TempDir Path folder) throws Exception {
+    String meter =
+        """
+        public static class Meter extends DurableObject {
+          public void charge() { object("before", "b").send("ring", java.util.Map.of()); }
+          public void reset() {}
+        }
+        """;
+    Path jar = Jars.compile(folder, "App", meter, "-parameters");
+    var application = Application.load(List.of(jar, project));
+    try {
+      assertThat(application.places())
+          .filteredOn(it -> it.version() > 0)
+          .extracting(Place::label)
+          .contains("meter.charge()", "before.ring()")
+          .doesNotContain("meter.reset()", "before.isMuted()");
+    } finally {
+      application.retireScripts();
+    }
   }
 
   private List<String> objection(String before, String after, String field) {

@@ -32,22 +32,36 @@ import java.util.stream.Stream;
  * both in one part is not, because that is just what a rename looks like.
  */
 final class Comparison {
+  /** What a type may lose, by what becomes of a value that still has it. */
+  enum Losses {
+    /** The value is read without the member, or is refused and harms no other. */
+    ANY,
+
+    /** Work that has a lost constant or variant could never be done. */
+    MEMBERS,
+
+    /** Nor could work that has a lost member. */
+    NONE
+  }
+
   private record Pair(int written, int read) {}
 
   private final List<Shape> written;
   private final List<Shape> read;
+  private final Losses losses;
   private final Map<Pair, Doubt> doubts = new HashMap<>();
 
   /** Shapes may be recursive, so a pair counts as certain from the moment that it is first met. */
   private final Set<Pair> met = new HashSet<>();
 
-  Comparison(List<Shape> written, List<Shape> read) {
+  Comparison(List<Shape> written, List<Shape> read, Losses losses) {
+    this.losses = losses;
     this.written = written;
     this.read = read;
   }
 
-  static Optional<Doubt> of(List<Shape> written, List<Shape> read) {
-    var comparison = new Comparison(written, read);
+  static Optional<Doubt> of(List<Shape> written, List<Shape> read, Losses losses) {
+    var comparison = new Comparison(written, read, losses);
     return comparison.settle(() -> comparison.compare(0, 0));
   }
 
@@ -110,8 +124,11 @@ final class Comparison {
         return Optional.of(doubtAbout(option, now));
       }
     }
-    return removed.isEmpty() || added.isEmpty()
-        ? Optional.empty()
+    if (removed.isEmpty()) {
+      return Optional.empty();
+    }
+    return added.isEmpty()
+        ? loss(nameOf(removed.getFirst(), written)).filter(_ -> losses != Losses.ANY)
         : replacement(nameOf(removed.getFirst(), written), nameOf(added.iterator().next(), read));
   }
 
@@ -224,6 +241,8 @@ final class Comparison {
     List<String> added = namesOnlyIn(now.byName(), before.byName());
     if (!removed.isEmpty() && !added.isEmpty()) {
       return replacement(removed.getFirst(), added.getFirst());
+    } else if (!removed.isEmpty() && losses != Losses.ANY) {
+      return loss(removed.getFirst());
     }
     return before.byName().keySet().stream()
         .filter(now.byName()::containsKey)
@@ -248,7 +267,24 @@ final class Comparison {
         return doubt.map(it -> it.within(old.getKey()));
       }
     }
-    return doubtAboutAdded(before, now).or(() -> compareOthers(before, now));
+    return doubtAboutAdded(before, now)
+        .or(() -> compareOthers(before, now))
+        .or(() -> doubtAboutLost(before, now));
+  }
+
+  private Optional<Doubt> doubtAboutLost(Struct before, Struct now) {
+    if (losses != Losses.NONE || now.others().isPresent()) {
+      return Optional.empty();
+    }
+    return namesOnlyIn(before.members(), now.members()).stream()
+        .findFirst()
+        .map("'%s'"::formatted)
+        .or(() -> Optional.of("its index signature").filter(_ -> before.others().isPresent()))
+        .flatMap(Comparison::loss);
+  }
+
+  private static Optional<Doubt> loss(String removed) {
+    return Optional.of(new Doubt("has lost " + removed, Remedy.KEEPING));
   }
 
   private static Optional<Doubt> doubtAboutAdded(Struct before, Struct now) {

@@ -12,8 +12,9 @@ import java.util.stream.Stream;
 record Doubt(List<String> path, String change, Remedy remedy) {
   private static final int MOST_STEPS_SHOWN = 8;
 
-  /** The least that the author can declare. A migration always does. */
+  /** The least that the author can declare. A field's migration always does. */
   enum Remedy {
+    KEEPING,
     DEFAULT,
     DEFAULT_UNLESS_RENAMED,
     MIGRATION

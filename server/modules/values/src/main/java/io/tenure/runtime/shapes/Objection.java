@@ -24,17 +24,30 @@ public record Objection(Written earlier, String text) {
     } else if (now.shapes().containsKey(earlier.version())) {
       List<Shape> read = now.shapes().get(earlier.version());
       problem =
-          Comparison.of(earlier.shapes(), read)
+          Comparison.of(earlier.shapes(), read, lossesFor(earlier, now))
               .or(() -> MovedMembers.of(earlier.shapes(), read, now.language()))
-              .map(doubt -> explain(doubt, earlier.version(), now));
+              .map(doubt -> explain(doubt, earlier, now));
     } else {
-      // A later version is that of code which has been rolled back. Its values say so themselves.
+      String migration =
+          earlier.version() < now.version()
+              ? ".migrate(%d, …)".formatted(earlier.version())
+              : "the migrations that lead to it";
       problem =
-          Optional.of("values of version %1$d may be stored. Keep .migrate(%1$d, …)")
-              .map(it -> it.formatted(earlier.version()))
-              .filter(_ -> earlier.version() < now.version());
+          Optional.of(
+              "values of version %d may be stored. Keep %s"
+                  .formatted(earlier.version(), migration));
     }
     return problem.map(it -> new Objection(earlier, titleOf(earlier) + ": " + it + "."));
+  }
+
+  /** Only an effect in TypeScript is run with a member that its type lacks. */
+  private static Comparison.Losses lossesFor(Written earlier, Place now) {
+    if (!earlier.isPendingWork() || now.version() == 0) {
+      return Comparison.Losses.ANY;
+    }
+    return now.kind() == Place.Kind.EFFECT && now.language() == Place.Language.TYPESCRIPT
+        ? Comparison.Losses.MEMBERS
+        : Comparison.Losses.NONE;
   }
 
   static Objection toRename(Written lost, List<Place> gained) {
@@ -53,9 +66,15 @@ public record Objection(Written earlier, String text) {
   private static String titleOf(Written earlier) {
     return switch (earlier.kind()) {
       case CELL, MAP, LOG -> "The %s %s".formatted(wordFor(earlier.kind()), earlier.label());
-      case MESSAGE -> "A message to " + earlier.label();
+      case MESSAGE ->
+          earlier.isAttachment()
+              ? "A raw socket's attachment in " + earlier.type()
+              : "A message to " + earlier.label();
       case EFFECT -> "The effect " + earlier.name();
-      case PACKAGE -> "The class %s, a parent of %s".formatted(earlier.name(), earlier.type());
+      case PACKAGE ->
+          earlier.language() == Place.Language.JAVA
+              ? "The field %s of %s".formatted(earlier.name(), earlier.type())
+              : "The class %s, a parent of %s".formatted(earlier.name(), earlier.type());
     };
   }
 
@@ -63,16 +82,23 @@ public record Objection(Written earlier, String text) {
     return kind.name().toLowerCase(Locale.ROOT);
   }
 
-  private static String explain(Doubt doubt, int version, Place now) {
-    if (now.kind() == Place.Kind.PACKAGE) {
+  private static String explain(Doubt doubt, Written earlier, Place now) {
+    boolean isJava = now.language() == Place.Language.JAVA;
+    if (earlier.isAttachment()) {
+      return doubt.describe()
+          + ". An attachment gets no default, so declare both types, as in Former | New";
+    } else if (now.kind() == Place.Kind.PACKAGE && isJava) {
+      return doubt.describe()
+          + ". Its migrations cannot be seen, since the constructor throws for a new object. Declare the field above the code that throws";
+    } else if (now.kind() == Place.Kind.PACKAGE) {
       return "its compiled package has changed, and hides the types of its fields. Declare those in \"~stores\"";
     }
-    boolean isJava = now.language() == Place.Language.JAVA;
-    String conversion = conversionOf(version, now);
+    String conversion = conversionOf(earlier.version(), now);
     String defaults = isJava ? "@WhenAbsent(\"VALUE\")" : "? or /** @ifAbsent VALUE */";
     String migration = "To say what the earlier values mean, " + conversion;
     String advice =
         switch (doubt.remedy()) {
+          case KEEPING -> "Pending work that has it could not be read, so " + conversion;
           case DEFAULT -> "Give it %s, or %s".formatted(defaults, conversion);
           case DEFAULT_UNLESS_RENAMED ->
               isJava

@@ -44,7 +44,7 @@ final class Parts {
   Parts(List<Shape> written, List<Shape> read) {
     this.written = written;
     this.read = read;
-    this.comparison = new Comparison(written, read);
+    this.comparison = new Comparison(written, read, Comparison.Losses.ANY);
     List<Part> innermostFirst =
         List.copyOf(allWithin(possibleIn(WHOLE), this::possibleIn)).reversed();
     int known;

@@ -22,6 +22,21 @@ public record Place(
     int version,
     Map<Integer, List<Shape>> shapes) {
 
+  /**
+   * The attachments of raw sockets count as messages to a method of this name, which no type can
+   * have. A kind of their own would make the record unreadable for a node of format 5.
+   */
+  static final String ATTACHMENTS = "attachmentOf";
+
+  public String label() {
+    return Written.labelOf(type, kind, name);
+  }
+
+  /** The same method, once some other code is known to send to it. */
+  public Place asWritten() {
+    return new Place(language, type, kind, name, Math.max(1, version), shapes);
+  }
+
   /** A message's shape is a struct of its arguments, and an effect's is that of its input. */
   public enum Kind {
     CELL,
@@ -30,7 +45,10 @@ public record Place(
     MESSAGE,
     EFFECT,
 
-    /** The fields whose types a compiled package hides. Their shape is a digest of its code. */
+    /**
+     * Fields that cannot be seen. For a compiled package the shape is a digest of its code. For a
+     * Java type whose constructor throws, it is that of one field of its class.
+     */
     PACKAGE;
 
     boolean isField() {

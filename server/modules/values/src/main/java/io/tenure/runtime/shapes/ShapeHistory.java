@@ -1,9 +1,12 @@
 package io.tenure.runtime.shapes;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,18 +23,19 @@ public record ShapeHistory(List<Written> entries) {
   /** Says which earlier shapes the code may misread, or be unable to read. */
   public List<Objection> objectionsTo(List<Place> places) {
     Map<String, List<Written>> byLabel = entries.stream().collect(groupingBy(Written::label));
+    Set<Written> offered = writtenBy(places).collect(toSet());
     Stream<Objection> toShapes =
         places.stream()
-            .flatMap(place -> objectionsTo(place, byLabel.getOrDefault(labelOf(place), List.of())));
+            .flatMap(it -> objectionsTo(it, byLabel.getOrDefault(it.label(), List.of()), offered));
     return Stream.concat(toShapes, possibleRenames(places, byLabel.keySet())).toList();
   }
 
   /** A field that is gone while a new one comes may be that one, whose values would be hidden. */
   private Stream<Objection> possibleRenames(List<Place> places, Set<String> recorded) {
-    Set<String> declared = places.stream().map(ShapeHistory::labelOf).collect(toSet());
+    Set<String> declared = places.stream().map(Place::label).collect(toSet());
     Map<String, List<Place>> gainedByType =
         places.stream()
-            .filter(it -> it.kind().isField() && !recorded.contains(labelOf(it)))
+            .filter(it -> it.kind().isField() && !recorded.contains(it.label()))
             .collect(groupingBy(Place::type));
     return entries.stream()
         .filter(it -> it.kind().isField() && !declared.contains(it.label()))
@@ -39,36 +43,46 @@ public record ShapeHistory(List<Written> entries) {
         .map(lost -> Objection.toRename(lost, gainedByType.get(lost.type())));
   }
 
-  private static String labelOf(Place place) {
-    return Written.labelOf(place.type(), place.kind(), place.name());
+  private static Stream<Objection> objectionsTo(
+      Place place, List<Written> earlier, Set<Written> offered) {
+    Written own = Written.by(place.asWritten());
+    int position = earlier.indexOf(own);
+    List<Objection> objections = new ArrayList<>();
+    boolean wasRolledBack = position >= 0;
+    for (int i = earlier.size() - 1; i >= 0; i--) {
+      Written other = earlier.get(i);
+      wasRolledBack |= other.version() <= own.version();
+      boolean isExcused =
+          other.version() == own.version()
+              ? position >= 0 && (i <= position || offered.contains(other) || follows(own, other))
+              // Such values say so themselves, and were out of reach before this code came.
+              : other.version() > own.version() && wasRolledBack;
+      if (!isExcused) {
+        Objection.between(other, place).ifPresent(objections::add);
+      }
+    }
+    return objections.stream();
   }
 
   /**
-   * Code may always go back to a shape that it has had. All later ones were certain changes of
-   * that, so its reader refuses those of their values that it has no meaning for.
+   * Code may go back to a shape of which a later one was a certain change. Its reader refuses those
+   * of the later values that it has no meaning for.
    */
-  private static Stream<Objection> objectionsTo(Place place, List<Written> earlier) {
-    int version = Math.max(1, place.version());
-    var own =
-        new Written(
-            place.language(),
-            place.type(),
-            place.kind(),
-            place.name(),
-            version,
-            place.shapes().get(version));
-    boolean goesBack = earlier.contains(own);
-    return earlier.reversed().stream()
-        .filter(it -> !goesBack || it.version() != version)
-        .flatMap(it -> Objection.between(it, place).stream());
+  private static boolean follows(Written first, Written later) {
+    return first.language() == later.language()
+        && first.kind() == later.kind()
+        && Comparison.of(first.shapes(), later.shapes(), Comparison.Losses.ANY).isEmpty();
   }
 
-  /** The shapes of one place stay together, in the order in which they came. */
+  private static Stream<Written> writtenBy(List<Place> places) {
+    return places.stream().filter(it -> it.version() > 0).map(Written::by);
+  }
+
+  /** The shapes of one place stay together, in the order in which they were last given. */
   public ShapeHistory with(List<Place> places) {
-    Stream<Written> added = places.stream().filter(it -> it.version() > 0).map(Written::by);
+    Set<Written> added = writtenBy(places).collect(toCollection(LinkedHashSet::new));
     return new ShapeHistory(
-        Stream.concat(entries.stream(), added)
-            .distinct()
+        Stream.concat(without(added::contains).entries.stream(), added.stream())
             .sorted(Comparator.comparing(Written::label))
             .toList());
   }

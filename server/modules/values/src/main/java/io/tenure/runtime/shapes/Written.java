@@ -14,7 +14,7 @@ public record Written(
     int version,
     List<Shape> shapes) {
 
-  static Written by(Place place) {
+  public static Written by(Place place) {
     return new Written(
         place.language(),
         place.type(),
@@ -41,6 +41,10 @@ public record Written(
 
   /** Whether its values lie in outboxes, and not in objects' state. */
   public boolean isPendingWork() {
-    return kind == Place.Kind.MESSAGE || kind == Place.Kind.EFFECT;
+    return (kind == Place.Kind.MESSAGE && !isAttachment()) || kind == Place.Kind.EFFECT;
+  }
+
+  boolean isAttachment() {
+    return kind == Place.Kind.MESSAGE && name.equals(Place.ATTACHMENTS);
   }
 }

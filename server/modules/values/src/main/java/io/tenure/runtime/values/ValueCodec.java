@@ -116,9 +116,12 @@ public final class ValueCodec {
     return decode(stored, /* isMigrating= */ false, ValueCodec::refuseToDrop);
   }
 
-  /** The same, as a migration's old type. That decides what an earlier release has left open. */
-  public Object decodeForMigration(ByteString stored) {
-    return decode(stored, /* isMigrating= */ true, ValueCodec::refuseToDrop);
+  /**
+   * Like {@link #decodeKnownMembers}, as a migration's old type. That decides what an earlier
+   * release has left open.
+   */
+  public Object decodeForMigration(ByteString stored, Consumer<String> onDropped) {
+    return decode(stored, /* isMigrating= */ true, onDropped);
   }
 
   private Object decode(ByteString stored, boolean isMigrating, Consumer<String> onDropped) {
