@@ -41,7 +41,8 @@ class ErasureTest {
   private static final Duration KEY_WINDOW = Duration.ofSeconds(5);
 
   private final Path folder = Clusters.emptyFolder("erasure-commands");
-  private final Path app = TestJars.write(folder.resolve("patient.jar"), Map.of(), Patient.class);
+  private final Path app =
+      TestJars.write(folder.resolve("patient.jar"), Map.of(), Patient.class, Ward.class);
   private final Name ann = new Name("patient", "ann/1 + x");
   private final Name bob = new Name("patient", "bob");
   @AutoClose private Cluster cluster;
@@ -196,6 +197,15 @@ class ErasureTest {
     assertJson(edge().insist(erase).value().get("writtenSince"), "[\"patient/bob\"]");
     assertThat(edge().insist(erase).value().get("empty")).isEmpty();
     assertThat(nameOf(bob)).isEqualTo(KEPT);
+  }
+
+  @Test
+  void aRawSocketIsOpen_whatItsClosingSavesIsErasedToo() {
+    start();
+    try (Socket _ = edge().openAt("/v1/raw/ward/east")) {
+      assertThat(operator.run(0, "erase", "ward/east")).contains("Deleted 1 object");
+    }
+    assertThat(found(Ward.FAREWELL + "1", cluster.node("a-node-1"))).isEmpty();
   }
 
   private String nameOf(Name patient) {

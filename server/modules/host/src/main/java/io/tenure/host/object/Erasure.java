@@ -16,6 +16,7 @@ import io.tenure.wire.ErasureRecord;
 import io.tenure.wire.ErasureRecord.Made;
 import io.tenure.wire.StateKeys;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * One request of an operator's command to erase an object. However often that command asks, it
@@ -75,6 +76,8 @@ record Erasure(Turn turn, Runnable deletion) {
   /** They would not end by themselves. */
   private void closeRawSockets() {
     if (turn.get(StateKeys.RAW_STREAMS) != null) {
+      // A turn that only writes is plain, and nobody would ask it about its streams.
+      turn.showRawSockets(Set.of());
       RawSocketRows.voidStreams(turn);
     }
   }
