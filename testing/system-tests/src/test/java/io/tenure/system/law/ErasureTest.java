@@ -179,17 +179,16 @@ class ErasureTest {
     start();
     List<Name> both = List.of(ann, bob);
     both.forEach(it -> edge().insist(with(GONE, it, "admit")));
-    both.forEach(it -> edge().insist(with(GONE, it, "consult")));
+    both.forEach(it -> edge().insist(with(GONE, it, "queue")));
     Call erase =
         Call.of("POST", "/v1/admin/erasures")
             .withBody(
                 "{\"id\": \"one\", \"objects\": [\"patient/%s\", \"patient/bob\"]}"
                     .formatted(ann.name()))
             .withKey("unused");
-    edge().insist(with("", ann, "consult"));
-    edge().insist(with("", bob, "consult"));
     assertThat(edge().insist(erase).value().get("unfinished")).hasSize(2);
     edge().insist(with(KEPT, bob, "admit"));
+    edge().insist(with("Paul", new Name("patient", "porter"), "admit"));
 
     Patience.await("the end of the messages")
         .until(() -> edge().insist(erase).value().get("unfinished").size() == 1);

@@ -1,5 +1,6 @@
 package io.tenure.system.law;
 
+import io.tenure.api.CallFailed;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
@@ -52,6 +53,17 @@ public final class Patient extends DurableObject {
 
   public void ponder(String text) throws InterruptedException {
     Thread.sleep(3_000);
+  }
+
+  /** The message stays under way until the porter has a name. */
+  public void queue(String text) {
+    object(Patient.class, "porter").send(Patient::letIn, text);
+  }
+
+  public void letIn(String text) {
+    if (name.get().isEmpty()) {
+      throw new CallFailed("timeout", "nobody is there");
+    }
   }
 
   public void dismiss(String text) {
