@@ -7,6 +7,7 @@ import io.tenure.backup.Scratch;
 import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.runtime.fields.FieldRow;
 import io.tenure.runtime.sql.SqliteFile;
+import io.tenure.runtime.values.ValueJson;
 import io.tenure.wire.Entry;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -59,9 +60,18 @@ public final class StateDigest implements AutoCloseable {
       if (!alarms.equals(Entries.alarmsIn(null))) {
         add(row.getKey(), ByteString.copyFromUtf8(alarms));
       }
-    } else if (!(field instanceof FieldRow.MapHead || field instanceof FieldRow.MapFingerprint)) {
+    } else if (field == null || field instanceof FieldRow.LogHead) {
       add(row.getKey(), row.getValue());
+    } else if (!(field instanceof FieldRow.MapHead || field instanceof FieldRow.MapFingerprint)) {
+      add(row.getKey(), asExported(row.getValue()));
     }
+  }
+
+  /** Writers of JSON differ in what they escape. */
+  private static ByteString asExported(ByteString value) {
+    return ValueJson.isText(value)
+        ? ValueJson.of(value).map(ByteString::copyFromUtf8).orElse(value)
+        : value;
   }
 
   private void add(ByteString key, ByteString value) {

@@ -117,7 +117,7 @@ public final class ImportedField {
       return;
     }
     Optional<ShownValue> shown = ShownValue.of(stored, () -> Optional.of(language));
-    boolean isStoredText = version.isEmpty() && json.get().equals(stored.toStringUtf8());
+    boolean isStoredText = version.isEmpty() && json.equals(ValueJson.of(stored));
     require(
         json.isEmpty() || isStoredText || shown.map(ShownValue::json).equals(json),
         "its 'value' is not what its 'stored' holds. Remove the one that is not to count");

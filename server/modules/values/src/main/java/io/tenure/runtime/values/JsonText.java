@@ -61,7 +61,10 @@ public final class JsonText {
     }
   }
 
-  /** Half of a surrogate pair is escaped, since UTF-8 has no form for it. */
+  /**
+   * Half of a surrogate pair is escaped, since UTF-8 has no form for it. So are the characters that
+   * some readers take for the end of a line.
+   */
   public static StringBuilder quote(String string, StringBuilder text) {
     text.append('"');
     int start = 0;
@@ -70,7 +73,7 @@ public final class JsonText {
       if (Character.isHighSurrogate(unit)
           && Character.isSupplementaryCodePoint(string.codePointAt(at))) {
         at++;
-      } else if (Character.isSurrogate(unit)) {
+      } else if (Character.isSurrogate(unit) || unit == 0x85 || unit == 0x2028 || unit == 0x2029) {
         JsonStringEncoder.getInstance().quoteAsString(string.substring(start, at), text);
         text.append("\\u").append(HexFormat.of().toHexDigits(unit));
         start = at + 1;

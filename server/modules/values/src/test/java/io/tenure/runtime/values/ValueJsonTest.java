@@ -53,6 +53,12 @@ class ValueJsonTest {
   }
 
   @Test
+  void textHasCharactersAtWhichSomeReadersCutLines_theyAreEscaped() {
+    assertThat(ValueJson.of(stored("\u0085\u2028\u2029")))
+        .contains("{\"all\":[\"\\u0085\\u2028\\u2029\"]}");
+  }
+
+  @Test
   void whatIsNoWholeValueHasNoJson() {
     ByteString whole = stored(1L, "text", LocalDate.EPOCH);
     for (int size = 0; size < whole.size(); size++) {
