@@ -27,14 +27,14 @@ class ImporterTest {
   private static final String LINE =
       "{\"object\":\"t/%d\",\"entries\":[{\"cell\":\"a\",\"value\":1}]}";
 
-  /** The first batch is alone under way, and later ones are not. */
+  /** The first batch is alone under way. By the sixtieth, as many are as there can be. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 1 + 5 * 256})
+  @ValueSource(ints = {1, 1 + 60 * 256})
   void oneBatchFails_theImportIsToGoOnFromItsFirstLine(int failing, @TempDir Path folder)
       throws Exception {
     Path file =
         Files.write(
-            folder.resolve("lines"), IntStream.range(1, 9000).mapToObj(LINE::formatted).toList());
+            folder.resolve("lines"), IntStream.range(1, 30_000).mapToObj(LINE::formatted).toList());
     var edge = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     edge.createContext("/", exchange -> answer(exchange, "t/" + failing));
     edge.start();
