@@ -612,7 +612,7 @@ paths:
         - {name: jurisdiction, in: query, schema: {type: string}, description: "The changes within this jurisdiction. Default: those outside all."}
       responses:
         "200": {description: "Lines of JSON, of which the last has the cursor. If nothing has changed, it comes within 5 s."}
-        "400": {description: "A parameter is wrong, or the node has no archive."}
+        "400": {description: "A parameter is wrong, such as a time that has not come or a type that does not run, or the node has no archive."}
         "409": {description: "The next changes are not in the archive, or the cursor is another cluster's."}
   /v1/admin/vouch:
     post:

@@ -8,12 +8,14 @@ import { requireKnownHooks } from "./agreement.js";
 import { argumentsOf } from "./arguments.js";
 import { runBatch } from "./batch.js";
 import { endingFor, traceOf } from "./failures.js";
+import { FieldSnapshot } from "./field-snapshot.js";
 import { type Field, fromHost, quit, toHost } from "./frames.js";
 import { isBloated, setInLeftover } from "./guard.js";
 import { InstanceTimers } from "./instance-timers.js";
 import { dropLastingInstances, type Kept, KeptInstances, lastingInstances } from "./instances.js";
 import * as leftovers from "./leftovers.js";
 import { argumentsFor, carryOut, isPromise, methodIn } from "./orders.js";
+import { noteLoweredFields } from "./private-fields.js";
 import { types } from "./registry.js";
 import { turns } from "./running.js";
 import { MOST_MILLIS_AFTER_FAILURE, type Owner, Turn } from "./turn.js";
@@ -29,6 +31,9 @@ interface Run {
   result: Field[];
   /** Its instance was spoiled while it ran, so it counts for nothing and may be repeated. */
   isDisturbed?: boolean;
+  /** Its method has returned, and it lasts until the work that its code has started is done. */
+  hasReturned?: boolean;
+  fieldsBefore?: FieldSnapshot;
   hurrying?: NodeJS.Timeout;
 }
 
@@ -45,7 +50,11 @@ export function serveTurns(): void {
 }
 
 function endStuckTurn(): void {
-  fail(running!, new Violation("the method awaits something that can never happen"));
+  if (running!.hasReturned) {
+    close(running!);
+  } else {
+    fail(running!, new Violation("the method awaits something that can never happen"));
+  }
 }
 
 /** A turn may run more than once, and before earlier turns are saved. */
@@ -142,6 +151,9 @@ function start(request: string[]): void {
     try {
       const args = argumentsFor(type, method, reading, json);
       const { instance } = kept ?? construct(run);
+      if (turn.watchesFields()) {
+        turn.beforeMethod = () => (run.fieldsBefore = new FieldSnapshot(instance, owner));
+      }
       const result = carryOut(order, turn, instance, args);
       if (isPromise(result)) {
         owner.timers?.beginAwaiting();
@@ -155,7 +167,9 @@ function start(request: string[]): void {
 
 function construct({ turn, type, number }: Run): Kept {
   const { objectClass, description } = types.named(type)!;
-  const [instance, hasUsedHost] = turn.construct(objectClass);
+  const [instance, hasUsedHost] = description.keepsInstance
+    ? noteLoweredFields(() => turn.construct(objectClass))
+    : turn.construct(objectClass);
   requireKnownHooks(instance, description);
   const kept = { instance: instance as Kept["instance"], owner: turn.owner, number };
   if (description.keepsInstance) {
@@ -184,8 +198,26 @@ function settle(run: Run, result: unknown): void {
 function succeed(run: Run): void {
   if (run.turn.owner.timers) {
     leftovers.watchForLeftovers(false);
-    setImmediate(close, run);
+    setImmediate(closeOnceIdle, run);
     leftovers.watchForLeftovers(true);
+  } else {
+    close(run);
+  }
+}
+
+/**
+ * Work such as `crypto.subtle` belongs to the turn that has started it, or half of that turn would be
+ * saved. Once all of it is done, Node's loop is empty, unless a module keeps that going.
+ */
+function closeOnceIdle(run: Run): void {
+  const callbacks = run.turn.owner.timers!.callbacksEnded();
+  if (leftovers.hasStartedOtherWork() && leftovers.isLoopOtherwiseIdle()) {
+    run.hasReturned = true;
+  } else if (leftovers.hasStartedOtherWork() && callbacks) {
+    callbacks.then(
+      () => close(run),
+      (error: unknown) => fail(run, error),
+    );
   } else {
     close(run);
   }
@@ -231,7 +263,7 @@ function skipWaitsOfFailedRuns(): void {
 /** The host hears of the end only after the promises that are due, so their time is the turn's. */
 function close(run: Run): void {
   if (run.turn.isOpen) {
-    handOverTimers(run.turn);
+    reportOnInstance(run);
     run.turn.isOpen = false;
     clearInterval(run.hurrying);
     run.isDisturbed = run.hasKeptInstance && run.turn.owner.isSpoiled === true;
@@ -242,9 +274,12 @@ function close(run: Run): void {
   }
 }
 
-function handOverTimers(turn: Turn): void {
+function reportOnInstance({ turn, fieldsBefore }: Run): void {
   try {
     turn.owner.timers?.handOver(turn);
+    if (!turn.failure && fieldsBefore?.isOutdated()) {
+      turn.tell("changedFields");
+    }
   } catch (error) {
     turn.fail(error);
   }

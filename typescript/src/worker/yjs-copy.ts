@@ -27,13 +27,13 @@ export interface YjsModule<Doc extends YjsDoc> {
  * without this process. So the copy catches up before each method, and sends each change at once.
  */
 export class YjsCopy {
+  static readonly #docs = new WeakSet<object>();
+
   readonly doc: YjsDoc;
 
   /** How far it has got, as the host has said. The first field is the room's last event. */
   #position: string[] = [];
 
-  /** The last turn that has changed it. */
-  #changedIn: Turn | undefined;
   #isRetired = false;
 
   constructor(
@@ -41,6 +41,7 @@ export class YjsCopy {
     private readonly yjs: YjsModule<YjsDoc>,
   ) {
     this.doc = new yjs.Doc();
+    YjsCopy.#docs.add(this.doc);
     this.doc.on("update", (update, origin) => origin === this || this.#save(update));
     this.doc.on("afterTransaction", (transaction) => {
       if (transaction.origin === this) {
@@ -56,14 +57,17 @@ export class YjsCopy {
     if (author !== undefined) {
       this.doc.clientID = Number(author);
     }
-    owner.beforeMethod = () => this.isOutdated() || this.catchUp();
+    owner.beforeMethod = () => this.#isRetired || this.catchUp();
   }
 
-  /** It may hold what was rolled back, since a kept instance outlives a turn that it has rejected. */
-  isOutdated(): boolean {
-    return this.#isRetired || this.#changedIn?.failure !== undefined;
+  /** Whether this is a room's document, or one of its shared types. */
+  static holds(value: object): boolean {
+    const doc = Object.getOwnPropertyDescriptor(value, "doc")?.value as object;
+    const isShared = Object.hasOwn(value, "_item") && YjsCopy.#docs.has(doc);
+    return isShared || YjsCopy.#docs.has(value);
   }
 
+  /** The room is being deleted. */
   retire(): void {
     this.#isRetired = true;
   }
@@ -84,14 +88,14 @@ export class YjsCopy {
   /** Yjs puts aside what rests on something missing. Only this copy would ever have that. */
   #refuseGaps(): void {
     if (this.doc.store.pendingStructs || this.doc.store.pendingDs) {
-      this.retire();
+      turnOf(this.owner).tell("changed");
       throw failTurn(new Rejected("bad_update", "an update rests on another that the room lacks"));
     }
   }
 
   #save(update: Uint8Array): void {
     const turn = turnOf(this.owner);
-    if (this.isOutdated()) {
+    if (this.#isRetired) {
       throw refusal("this Y.Doc is no longer the room's; call this.document(Y) again");
     }
     const base64 = Buffer.from(update).toString("base64");
@@ -100,7 +104,6 @@ export class YjsCopy {
 
   #reach(position: string[], turn: Turn): void {
     this.#position = position;
-    this.#changedIn = turn;
     turn.lastEvent = Number(position[0]);
   }
 }

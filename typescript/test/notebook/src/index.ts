@@ -165,3 +165,36 @@ export class Board extends YjsRoom {
     return this.#editsOfPeers;
   }
 }
+
+/** Judges each change by the text that it holds in a field. */
+@keepsInstance()
+export class PoliteSheet extends Sheet {
+  #refusals = 0;
+
+  protected override onEdit() {
+    if (this.notes().includes("rude")) {
+      throw new Rejected("mind your language");
+    }
+  }
+
+  refuse() {
+    throw new Rejected(`refusal ${++this.#refusals}`);
+  }
+}
+
+/** Lets the user "viewer" only follow. */
+export class Gallery extends Sheet {
+  #viewers = this.map<true>("viewers");
+
+  protected override onConnect({ socket, parameters }: Connection) {
+    if (parameters.user === "viewer") {
+      this.#viewers.set(socket, true);
+    }
+  }
+
+  protected override onEdit() {
+    if (this.#viewers.has(this.callingSocket()!)) {
+      throw new Rejected("a viewer may only read");
+    }
+  }
+}

@@ -2,7 +2,6 @@ package io.tenure.loop;
 
 import java.time.Duration;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Runs tasks one at a time, in the order given. State that only its tasks touch needs no lock.
@@ -42,11 +41,11 @@ public interface Loop extends Executor {
 
   /**
    * Runs the next slice of a long piece of work, after the tasks that are waiting, and in a later
-   * pass. A timer alone would go ahead of each of them, and a plain task would keep the sockets
-   * unread. Only the loop's own tasks may call this.
+   * pass. A loop whose timers go ahead of waiting tasks has to override this. Only the loop's own
+   * tasks may call it.
    */
   default void executeAfterOthers(Runnable slice) {
-    after(0, () -> execute(slice));
+    after(0, slice);
   }
 
   /**
@@ -60,9 +59,9 @@ public interface Loop extends Executor {
   /** Runs the task no sooner than the delay. There is no cancelling: a task checks for itself. */
   void after(long delayNanos, Runnable task);
 
-  /** The same by the wall clock as it goes now. A test that sets that clock runs such tasks. */
-  default void atWallTime(long millis, Runnable task) {
-    after(TimeUnit.MILLISECONDS.toNanos(Math.max(0, millis - wallMillis())), task);
+  /** The same for a timer of an object's code. In a user's test, only the test moves its time. */
+  default void afterTimersDelay(long delayNanos, Runnable task) {
+    after(Math.max(0, delayNanos), task);
   }
 
   /**

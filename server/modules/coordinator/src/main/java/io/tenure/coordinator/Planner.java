@@ -90,9 +90,9 @@ public final class Planner {
       // No other group runs yet, and the earlier release may still have to go on from this map.
       return map.build();
     }
-    new ArchivePlanner(map, census).advance();
     OperatorKeys.note(map, census);
     Ancestry.note(map, census);
+    new ArchivePlanner(map, census).advance();
     map.setFailureTimeoutMillis((int) policy.failureTimeout().toMillis());
     map.getGroupsBuilderList().forEach(ReplicaNumbers::update);
     distances.note(map, census);

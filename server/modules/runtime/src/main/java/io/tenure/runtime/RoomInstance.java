@@ -23,7 +23,6 @@ public final class RoomInstance implements ObjectType.Instance {
   private final RoomDocument.Factory documents;
   private final RoomDocument document;
   private long generation;
-  private boolean hasRunOwnCode;
   private boolean isInEditHook;
 
   /** Null unless an editor's call waits for {@code onClientCall}. */
@@ -35,7 +34,7 @@ public final class RoomInstance implements ObjectType.Instance {
   public RoomInstance(UserObject own, RoomDocument.Factory documents, String object) {
     this.own = own;
     this.documents = documents;
-    this.document = documents.open(object);
+    this.document = documents.open(object, own.services().hasHook(ObjectType.EDIT_HOOK));
   }
 
   /** That of the turn on this thread. */
@@ -45,13 +44,12 @@ public final class RoomInstance implements ObjectType.Instance {
 
   @Override
   public Outcome run(String method, Arguments arguments, TurnState state) {
-    hasRunOwnCode = false;
     isInEditHook = false;
     if (!YjsCalls.includes(method)) {
       return runOwnCode(method, arguments, state);
     }
     String call = YjsCalls.documentsMethodOf(method);
-    boolean mustWait = own.services().hasHook(ObjectType.CLIENT_CALL_HOOK);
+    boolean mustWait = own.services().admitsEdits();
     long eventBefore = state.lastEvent();
     RoomDocument.Served first = document.serve(call, arguments, state, /* takesNews= */ !mustWait);
     served = first.outcome();
@@ -65,13 +63,19 @@ public final class RoomInstance implements ObjectType.Instance {
     } else if (mustWait) {
       isInEditHook = false;
       waitingEdit = it -> document.serve(call, arguments, it, /* takesNews= */ true).outcome();
+    } else {
+      // The instance is about to see an edit that its refusal would roll back.
+      state.noteChange();
     }
     var ofEditor =
         new Arguments(
             ByteString.EMPTY, /* fromQuery= */ false, arguments.caller(), arguments.socket());
     try {
       Outcome verdict = runOwnCode(ObjectType.EDIT_HOOK, ofEditor, state);
-      return verdict instanceof Outcome.Returned ? served : verdict;
+      if (!(verdict instanceof Outcome.Returned)) {
+        return verdict;
+      }
+      return isInEditHook ? served : new Outcome.Failed("the room's code has not taken the edit");
     } finally {
       waitingEdit = null;
     }
@@ -96,7 +100,6 @@ public final class RoomInstance implements ObjectType.Instance {
   }
 
   private Outcome runOwnCode(String method, Arguments arguments, TurnState state) {
-    hasRunOwnCode = true;
     generation = state.generation();
     return ScopedValue.where(RUNNING, this).call(() -> own.run(method, arguments, state));
   }
@@ -169,17 +172,17 @@ public final class RoomInstance implements ObjectType.Instance {
   }
 
   @Override
-  public boolean outlives(Outcome failure) {
-    return !hasRunOwnCode || own.outlives(failure);
-  }
-
-  @Override
   public boolean isLost() {
     return own.isLost();
   }
 
   @Override
-  public long nextTimerMillis() {
-    return own.nextTimerMillis();
+  public long nextTimerNanos() {
+    return own.nextTimerNanos();
+  }
+
+  @Override
+  public long timerClockNanos() {
+    return own.timerClockNanos();
   }
 }
