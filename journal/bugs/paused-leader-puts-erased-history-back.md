@@ -12,7 +12,7 @@ A purge counted from any pass, although nothing can fence a write that has begun
 
 ## Fix
 
-A purge is settled only by [a pass that began after all earlier writers had stopped](../the-archive-belongs-to-the-cluster.md). Each pass deletes earlier versions, and any base that lacks rows.
+A purge is settled only by [a pass that began after all earlier writers had stopped](../the-archive-belongs-to-the-cluster.md). Each pass deletes earlier versions. A header that lists missing rows is replaced by the copy that its last rewriter has left, or else deleted.
 
 ## Cost
 

@@ -12,7 +12,7 @@ No store looked for anything that another had written. A store that stopped did 
 
 ## Fix
 
-The first writer leaves a random mark in the place. Leaders report the marks that they see, and `status` fails if two have none in common. A store that is stopped delivers before it hands its groups over.
+The first writer leaves a random mark in the place. Leaders report the marks that they see, and if two have none in common, `status` fails and no purge is settled. A store that is stopped delivers before it hands its groups over.
 
 ## Cost
 

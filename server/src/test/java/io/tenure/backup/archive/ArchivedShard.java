@@ -38,6 +38,7 @@ import io.tenure.wire.Purge;
 import io.tenure.wire.Report;
 import io.tenure.wire.Role;
 import io.tenure.wire.ShardEntry;
+import io.tenure.wire.StateKeys;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -240,6 +241,12 @@ final class ArchivedShard implements AutoCloseable {
     return commit(object, it -> it.put(CELL, ByteString.copyFromUtf8(text)));
   }
 
+  /** As an entry of a map, under that text. */
+  void putEntry(String object, String key, int bytes) throws Exception {
+    ByteString row = StateKeys.LAZY.concat(ByteString.copyFromUtf8(key));
+    commit(object, it -> it.put(row, ByteString.copyFrom(new byte[bytes])));
+  }
+
   /** Deletes the object, and returns the count that its purge needs. */
   long erase(String object) throws Exception {
     long count = erasures.merge(object, 1L, Long::sum);
@@ -308,8 +315,12 @@ final class ArchivedShard implements AutoCloseable {
     for (Segment segment : segments) {
       files.read(segment, Selection.EVERYTHING).changes().forEach(it -> texts.addAll(textsIn(it)));
     }
-    for (var file : files.storage.listAll(Base.ROWS)) {
-      texts.addAll(textsIn(Chunks.expand(files.storage.read(file.name()).orElseThrow())));
+    for (var file : files.storage.listAll("")) {
+      if (!file.name().startsWith(Segment.FOLDER)) {
+        byte[] bytes = files.storage.read(file.name()).orElseThrow();
+        boolean isCompressed = file.name().startsWith(Base.ROWS) && !file.name().contains("header");
+        texts.addAll(textsIn(isCompressed ? Chunks.expand(bytes) : bytes));
+      }
     }
     return texts;
   }

@@ -95,6 +95,62 @@ class ArchiverTest {
   }
 
   @Test
+  void aDeposedLeaderRewritesAHeaderLate_theBaseIsKept(@TempDir Path place) throws Exception {
+    var mayArrive = new CompletableFuture<Void>();
+    try (var shard = new ArchivedShard(place, AMPLE_BYTES)) {
+      Store first = shard.stores.getFirst();
+      shard.elect(first);
+      for (String object : List.of("t/ann", "t/bob")) {
+        shard.write(object, "<erased>");
+      }
+      shard.write("t/kept", "<stays>");
+      shard.orderPurge("t/ann", shard.erase("t/ann"));
+      awaitThat(() -> !shard.hasPurges());
+      Base base = shard.files().bases().getLast();
+      var isOnItsWay = new CompletableFuture<Void>();
+      first.storage.fault =
+          (_, name, request) -> {
+            if (name.endsWith(base.name())) {
+              isOnItsWay.complete(null);
+              mayArrive.join();
+            }
+            request.make();
+          };
+      try {
+        long round = shard.orderPurge("t/bob", shard.erase("t/bob"));
+        awaitThat(isOnItsWay::isDone);
+        shard.elect(shard.stores.getLast());
+        awaitThat(() -> shard.hasMadeAPassFor(round));
+      } finally {
+        mayArrive.complete(null);
+      }
+      awaitThat(() -> !shard.hasPurges());
+
+      assertThat(shard.files().bases()).contains(base);
+      assertThat(shard.textsAt(base.time())).containsOnly("<stays>");
+      assertThat(shard.textsInFiles()).containsOnly("<stays>");
+    }
+  }
+
+  @Test
+  void aBasesFileEndsWithinAnErasedMap_theKeyAtThatBoundaryGoesToo(@TempDir Path place)
+      throws Exception {
+    try (var shard = new ArchivedShard(place, AMPLE_BYTES)) {
+      shard.elect(shard.stores.getFirst());
+      for (int i = 0; i < 80; i++) {
+        shard.putEntry("t/ann", "<erased key " + i + ">", 100_000);
+      }
+      shard.write("t/bob", "<erased too>");
+      for (String object : List.of("t/bob", "t/ann")) {
+        shard.orderPurge(object, shard.erase(object));
+        awaitThat(() -> !shard.hasPurges());
+      }
+
+      assertThat(shard.textsInFiles()).isEmpty();
+    }
+  }
+
+  @Test
   void theLeaderLacksThePlace_changesAndPurgesWaitForOneThatHasIt(@TempDir Path place)
       throws Exception {
     try (var shard = new ArchivedShard(place, AMPLE_BYTES)) {

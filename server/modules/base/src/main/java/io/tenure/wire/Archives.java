@@ -1,6 +1,12 @@
 package io.tenure.wire;
 
+import static java.util.stream.Collectors.toMap;
+
+import io.tenure.wire.ArchiveReport.Writer;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -62,6 +68,23 @@ public final class Archives {
                 vitals.apply(id).map(it -> it.getArchive().getPassedFence()).orElse(0L)
                     != fence.getNumber())
         .toList();
+  }
+
+  /** Two shards whose leaders see other files in what should be one place, or else none. */
+  public static List<Integer> shardsApart(ClusterMapOrBuilder map, List<Writer> writers) {
+    Map<Integer, String> jurisdictions =
+        map.getGroupsList().stream().collect(toMap(Group::getId, Group::getJurisdiction));
+    Map<String, Writer> firstByJurisdiction = new HashMap<>();
+    for (Writer writer : writers) {
+      if (writer.getPlaceMarksCount() > 0 && jurisdictions.containsKey(writer.getShard())) {
+        Writer first =
+            firstByJurisdiction.computeIfAbsent(jurisdictions.get(writer.getShard()), _ -> writer);
+        if (Collections.disjoint(first.getPlaceMarksList(), writer.getPlaceMarksList())) {
+          return List.of(first.getShard(), writer.getShard());
+        }
+      }
+    }
+    return List.of();
   }
 
   /** Whether the node has a say in the archive. */

@@ -3,7 +3,6 @@ package io.tenure.admin;
 import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.toMap;
 
-import io.tenure.cluster.Layout;
 import io.tenure.wire.ArchiveReport;
 import io.tenure.wire.Archives;
 import io.tenure.wire.ClusterMap;
@@ -14,12 +13,11 @@ import io.tenure.wire.Overview.Sighting;
 import io.tenure.wire.Vitals;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** What the stores say about the archive. */
 final class ArchiveWarnings {
@@ -68,27 +66,27 @@ final class ArchiveWarnings {
     }
   }
 
-  private static Optional<String> unsharedPlace(ClusterMap map, List<Sighting> stores) {
-    record Finder(String node, List<Long> marks) {}
-    var layout = new Layout(map);
-    Map<String, Finder> firstByJurisdiction = new HashMap<>();
-    for (Sighting store : stores) {
-      for (ArchiveReport.Writer writer : store.getVitals().getArchive().getWritersList()) {
-        if (writer.getPlaceMarksCount() > 0 && layout.isShard(writer.getShard())) {
-          Finder first =
-              firstByJurisdiction.computeIfAbsent(
-                  layout.group(writer.getShard()).getJurisdiction(),
-                  _ -> new Finder(store.getNode(), writer.getPlaceMarksList()));
-          if (Collections.disjoint(first.marks(), writer.getPlaceMarksList())) {
-            return Optional.of(
-                ("%s and %s do not see the same files in the archive's place, so no moment can be"
-                        + " restored from either. Give all stores one shared folder or bucket.")
-                    .formatted(first.node(), store.getNode()));
-          }
-        }
-      }
-    }
-    return Optional.empty();
+  static Optional<String> unsharedPlace(ClusterMap map, Collection<Sighting> sightings) {
+    List<Sighting> living =
+        sightings.stream().filter(Sighting::getAlive).sorted(comparing(Sighting::getNode)).toList();
+    List<Integer> apart =
+        Archives.shardsApart(map, living.stream().flatMap(ArchiveWarnings::writersOf).toList());
+    List<String> nodes =
+        living.stream()
+            .filter(it -> writersOf(it).anyMatch(writer -> apart.contains(writer.getShard())))
+            .map(Sighting::getNode)
+            .toList();
+    return Optional.of(nodes)
+        .filter(it -> !it.isEmpty())
+        .map(
+            it ->
+                ("%s do not see the same files in the archive's place, so it can be neither restored"
+                        + " nor purged. Give all stores one shared folder or bucket.")
+                    .formatted(String.join(" and ", it)));
+  }
+
+  private static Stream<ArchiveReport.Writer> writersOf(Sighting store) {
+    return store.getVitals().getArchive().getWritersList().stream();
   }
 
   private static List<String> firstOf(

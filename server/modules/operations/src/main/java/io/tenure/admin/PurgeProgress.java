@@ -158,9 +158,11 @@ final class PurgeProgress {
   }
 
   private Stream<String> archiveObstaclesOfLeadersOf(List<Integer> shards) {
-    return sightings.values().stream()
-        .filter(node -> shards.stream().anyMatch(it -> leads(node, it)))
-        .flatMap(node -> node.getVitals().getArchive().getPurgeObstaclesList().stream())
+    Stream<String> own =
+        sightings.values().stream()
+            .filter(node -> shards.stream().anyMatch(it -> leads(node, it)))
+            .flatMap(node -> node.getVitals().getArchive().getPurgeObstaclesList().stream());
+    return Stream.concat(ArchiveWarnings.unsharedPlace(map, sightings.values()).stream(), own)
         .distinct()
         .limit(Words.MOST_NAMED);
   }

@@ -125,8 +125,11 @@ public final class ArchivePlanner {
         .build();
   }
 
-  /** A shard that was never founded has no files. */
+  /** A shard that was never founded has no files. One may have some in each unshared folder. */
   private long settledRound(List<Writer> writers) {
+    if (!Archives.shardsApart(map, writers).isEmpty()) {
+      return map.getArchive().getSettledRound();
+    }
     Map<Integer, Long> rounds =
         writers.stream()
             .filter(it -> it.getRetiredShards() == map.getRetiredShardsCount())

@@ -85,6 +85,22 @@ class ArchivePlannerTest {
   }
 
   @Test
+  void twoLeadersSeeOtherFiles_noPurgeIsSettled() {
+    map.addPurgesBuilder().setRound(1);
+    map.addGroupsBuilder().setId(3).setKind(Group.Kind.SHARD).setFounded(true);
+    hear(seeing(2, 10L), seeing(3, 11L));
+    assertThat(Archives.hasPurged(map, 1)).isFalse();
+
+    hear(seeing(2, 10L), seeing(3, 10L, 11L));
+    assertThat(Archives.hasPurged(map, 1)).isTrue();
+  }
+
+  private static ArchiveReport seeing(int shard, Long... marks) {
+    var writer = ArchiveReport.Writer.newBuilder().setShard(shard).setSettledRound(1);
+    return PLACED.toBuilder().addWriters(writer.addAllPlaceMarks(List.of(marks))).build();
+  }
+
+  @Test
   void aPlanAddsAShard_onlyThatIsDated() {
     hear(PLACED, PLACED);
     ClusterMap present = map.build();

@@ -119,16 +119,16 @@ final class Purger {
     Archive archive = archiver.archive();
     awaitArchived(end);
     ShardFiles own = archive.shard(source.shard());
-    var scrubber = new Scrubber(archiver, own);
-    Removals removals = scrubber.mark(mark, () -> archiver.baseKeeper.writeBase(own).time());
+    var rewriter = new Rewriter(archiver, own);
+    Removals removals = rewriter.mark(mark, () -> archiver.baseKeeper.writeBase(own).time());
     if (!removals.isEmpty()) {
       archiver.logWriter.cutAfter(removals.end());
       archiver.awaitThat(() -> archiver.logWriter.hasClosedFilesUpTo(removals.end()));
     }
-    scrubber.scrub(removals);
+    rewriter.scrub(removals);
     if (archiver.looksAfterRetired(map)) {
       for (int shard : archiver.neighboursAmong(map.getRetiredShardsList())) {
-        var retired = new Scrubber(archiver, archive.shard(shard));
+        var retired = new Rewriter(archiver, archive.shard(shard));
         retired.scrub(retired.mark(mark, () -> Math.max(end.getTime(), retired.timeAfterAll())));
       }
     }

@@ -24,7 +24,7 @@ import java.util.regex.Pattern;
  *
  * <pre>
  * bases/TIME-TERM         the header of a {@link Base}
- * rows/TIME-TERM/         its rows
+ * rows/TIME-TERM/         its rows, and a copy of a header that a purge has rewritten
  * log/HOUR/TO-FROM-TERM   a {@link Segment}
  * gaps/FROM               empty. The changes after this time were not kept, up to the next base
  * removed/TIME            see {@link Removals}

@@ -1,5 +1,6 @@
 package io.tenure.backup.archive;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.backup.BackupException;
 import io.tenure.backup.archive.Removals.Erasure;
@@ -52,6 +53,10 @@ final class Sieve {
   /** Those among what it has been given so far. */
   Collection<Loss> losses() {
     return losses.values();
+  }
+
+  ByteString leaveOfBoundary(ByteString key) {
+    return Scrub.ofBoundary(key, removals::includes);
   }
 
   ObjectPiece leaveOf(ObjectPiece piece, Base base) throws InvalidProtocolBufferException {

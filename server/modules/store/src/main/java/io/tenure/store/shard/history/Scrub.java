@@ -25,6 +25,7 @@ import io.tenure.wire.RowChange;
 import io.tenure.wire.ScrubbedCommit;
 import io.tenure.wire.StateKeys;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Takes an object's data out of its history. What is left replays to an object that is deleted, but
@@ -86,6 +87,17 @@ public final class Scrub {
     return row.hasValue() && mayBeEarlier(row.getKey(), row.getValue(), erasures)
         ? of(change)
         : change;
+  }
+
+  /**
+   * For the key at which one page ends and the next begins, which may hold a key of an object's
+   * map. What is left still lies among that object's rows.
+   */
+  public static ByteString ofBoundary(ByteString key, Predicate<String> isRemoved) {
+    return RowKey.of(key.toByteArray()) instanceof RowKey.SeriesRow(String object, int seriesBytes)
+            && isRemoved.test(object)
+        ? key.substring(0, seriesBytes)
+        : key;
   }
 
   private static boolean mayBeEarlier(ByteString key, ByteString value, long erasures) {

@@ -1,5 +1,7 @@
 package io.tenure.backup.archive;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.protobuf.ByteString;
 import io.tenure.backup.BackupException;
 import io.tenure.backup.ChunkWriter;
@@ -10,6 +12,7 @@ import io.tenure.backup.archive.Archiver.NoAnswer;
 import io.tenure.backup.archive.ShardFiles.OpenBase;
 import io.tenure.backup.storage.BackupStorage;
 import io.tenure.backup.storage.FolderStorage;
+import io.tenure.wire.BaseHeader;
 import io.tenure.wire.Change;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.ObjectPiece;
@@ -18,11 +21,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.PrimitiveIterator;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /** Rewrites one shard's files for a {@link Purger}. */
-record Scrubber(Archiver archiver, ShardFiles files) {
+record Rewriter(Archiver archiver, ShardFiles files) {
   /** Gives a time from which on the files have nothing that is to go. */
   interface CleanTime {
     long make() throws NoAnswer, BackupException, IOException, InterruptedException;
@@ -117,57 +123,70 @@ record Scrubber(Archiver archiver, ShardFiles files) {
     }
   }
 
-  /** A file that changes gets a new number, so that the header fits the files at every moment. */
+  /**
+   * A file that changes gets a new number, so that the header fits the files at every moment. It is
+   * drawn at random, so that a deposed leader's late request cannot hit a file of this one's.
+   */
   private void scrub(OpenBase open, Sieve sieve)
       throws NoAnswer, BackupException, IOException, InterruptedException {
     Source source = open.source();
     var writer = new ChunkWriter(files.storage.within(Base.ROWS), open.base().id());
-    int number = source.chunks().stream().mapToInt(Manifest.Chunk::number).max().orElse(0);
+    Set<Integer> numbers = source.chunks().stream().map(Manifest.Chunk::number).collect(toSet());
+    PrimitiveIterator.OfInt unused =
+        new Random()
+            .ints(1, Integer.MAX_VALUE)
+            .filter(it -> !numbers.contains(it))
+            .distinct()
+            .iterator();
     List<Manifest.Chunk> chunks = new ArrayList<>();
     for (Manifest.Chunk chunk : source.chunks()) {
       requireLead();
       ExportPage page = open.rows().read(source, chunk);
-      List<ObjectPiece> left = new ArrayList<>();
+      ExportPage.Builder left =
+          page.toBuilder().clearPieces().setNext(sieve.leaveOfBoundary(page.getNext()));
       for (ObjectPiece piece : page.getPiecesList()) {
-        left.add(sieve.leaveOf(piece, open.base()));
+        left.addPieces(sieve.leaveOf(piece, open.base()));
       }
       chunks.add(
-          left.equals(page.getPiecesList())
+          left.build().equals(page)
               ? chunk
-              : writer.store(
-                  source,
-                  ++number,
-                  List.of(page.toBuilder().clearPieces().addAllPieces(left).build())));
+              : writer.store(source, unused.nextInt(), List.of(left.build())));
     }
     if (!chunks.equals(source.chunks())) {
       Manifest before = open.rows().manifest();
       Manifest after =
           before.withFiles(
               before.id(), before.takenAt(), List.of(source.with(source.objects(), chunks)));
+      BaseHeader.Builder header = open.header().toBuilder().clearEnds();
+      open.header().getEndsList().forEach(it -> header.addEnds(sieve.leaveOfBoundary(it)));
+      byte[] file = Sealed.of(header.setManifest(ByteString.copyFrom(after.encode())).build());
       requireLead();
-      files.storage.write(
-          open.base().name(),
-          Sealed.of(
-              open.header().toBuilder().setManifest(ByteString.copyFrom(after.encode())).build()));
+      files.storage.write(copiesOf(open.base()) + "%019d".formatted(archiver.source.term()), file);
+      files.storage.write(open.base().name(), file);
     }
   }
 
-  /**
-   * Rows that no header lists, and files whose writer has died, may have anything. A deposed leader
-   * may write its header after such rows have gone, and that base can be neither read nor scrubbed.
-   */
+  /** Each leader that rewrites a header leaves a copy, whose name ends in its term. */
+  private static String copiesOf(Base base) {
+    return Base.ROWS + base.id() + "/header-";
+  }
+
+  /** Rows that no header lists, and files whose writer has died, may have anything. */
   private void deleteUnfinished()
       throws NoAnswer, BackupException, IOException, InterruptedException {
     List<BackupStorage.Listed> all = files.storage.listAll("");
     Set<String> listed = new HashSet<>();
     for (Base each : files.bases()) {
-      // A header that cannot be read stops the purge, since its rows may be sound.
-      List<Manifest.Chunk> chunks = files.open(each).source().chunks();
-      if (!files.hasAllOf(each) && isStillIncomplete(each)) {
-        files.storage.delete(each.name());
-      } else {
-        chunks.forEach(
-            it -> listed.add(Base.ROWS + Manifest.fileOf(each.id(), files.shard, it.number())));
+      Optional<String> copy =
+          all.stream()
+              .map(BackupStorage.Listed::name)
+              .filter(it -> it.startsWith(copiesOf(each)))
+              .max(String::compareTo);
+      if (keepIfWhole(each, copy)) {
+        copy.ifPresent(listed::add);
+        for (Manifest.Chunk chunk : files.open(each).source().chunks()) {
+          listed.add(Base.ROWS + Manifest.fileOf(each.id(), files.shard, chunk.number()));
+        }
       }
     }
     if (all.stream().anyMatch(it -> isUnfinished(it.name(), listed))) {
@@ -186,11 +205,37 @@ record Scrubber(Archiver archiver, ShardFiles files) {
         || (name.startsWith(Base.ROWS) && !listedRows.contains(name));
   }
 
-  /** Another leader may have been replacing its files. */
-  private boolean isStillIncomplete(Base base) throws NoAnswer, IOException, InterruptedException {
-    boolean isIncomplete = !files.hasAllOf(base);
+  /**
+   * A deposed leader may write a header after the rows that it lists have gone. The latest copy
+   * then takes its place. Without one, the base can be neither read nor scrubbed, and is deleted.
+   */
+  private boolean keepIfWhole(Base base, Optional<String> copy)
+      throws NoAnswer, BackupException, IOException, InterruptedException {
+    // A header that cannot be read stops the purge, since its rows may be sound.
+    var _ = files.open(base);
+    if (!isSurelyIncomplete(base)) {
+      return true;
+    }
+    Optional<byte[]> header = copy.isPresent() ? files.storage.read(copy.get()) : Optional.empty();
+    if (header.isPresent()) {
+      files.storage.write(base.name(), header.get());
+      if (!isSurelyIncomplete(base)) {
+        return true;
+      }
+    }
+    files.storage.delete(base.name());
+    return false;
+  }
+
+  /** It only seems so while another leader is replacing its files. */
+  private boolean isSurelyIncomplete(Base base) throws NoAnswer, IOException, InterruptedException {
+    for (int look = 0; look < 2; look++) {
+      if (files.hasAllOf(base)) {
+        return false;
+      }
+    }
     var _ = archiver.await(archiver.source.confirm());
-    return isIncomplete;
+    return true;
   }
 
   private void requireLead() throws NoAnswer {
