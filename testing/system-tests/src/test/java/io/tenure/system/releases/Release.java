@@ -9,7 +9,8 @@ public enum Release {
   CALL_LOGS("0af4bc01"),
   TRANSACTIONS("1dec419f"),
   DEPLOYS("ac941e04"),
-  CHAINED_KEYS("02eea3b8");
+  CHAINED_KEYS("02eea3b8"),
+  ARCHIVES("a618a64b");
 
   private final String commit;
 

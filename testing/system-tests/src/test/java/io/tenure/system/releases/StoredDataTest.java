@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +36,10 @@ class StoredDataTest {
     return releases().filter(set -> Release.ofSet(set).has(Release.MESSAGES));
   }
 
+  static Stream<String> releasesWithArchives() {
+    return releases().filter(set -> Release.ofSet(set).has(Release.ARCHIVES));
+  }
+
   @ParameterizedTest
   @MethodSource("releases")
   @ValueSource(strings = "02eea3b8-stopped")
@@ -44,6 +49,12 @@ class StoredDataTest {
         ThreeNodes cluster = unpack(set, "data", ports)) {
       cluster.start();
       judge(cluster, Stories.read(fileOf(set, "data.json.gz")));
+      if (Release.ofSet(set).has(Release.ARCHIVES)) {
+        String archive = cluster.archive().toString();
+        cluster.run("restore", archive, "--verify-only", "--at=" + Instant.now());
+        cluster.run("restore", archive, "--verify-only", momentOf(cluster));
+        cluster.run("restore", archive, "--verify-only");
+      }
     }
   }
 
@@ -56,6 +67,24 @@ class StoredDataTest {
       restore(cluster, () -> {});
       judge(cluster, Stories.read(fileOf(set, "backup.json.gz")));
     }
+  }
+
+  /** Its moment lies just before the backup, so the same answers are right. */
+  @ParameterizedTest
+  @MethodSource("releasesWithArchives")
+  void aMomentOfAnOldArchiveIsRestored_allIsThereAndEveryPieceOfWorkIsDoneOnce(String set)
+      throws IOException {
+    try (Ports ports = Ports.reserve();
+        ThreeNodes cluster = unpack(set, "archive", ports)) {
+      cluster.start("--await-restore");
+      cluster.await("/healthz");
+      cluster.run("restore", cluster.archive().toString(), momentOf(cluster), "--replace");
+      judge(cluster, Stories.read(fileOf(set, "backup.json.gz")));
+    }
+  }
+
+  private static String momentOf(ThreeNodes cluster) throws IOException {
+    return "--at=" + Files.readString(cluster.folder().resolve("moment"));
   }
 
   @ParameterizedTest

@@ -51,6 +51,10 @@ public final class ThreeNodes implements AutoCloseable {
     return folder;
   }
 
+  public Path archive() {
+    return folder.resolve("archive");
+  }
+
   /** Returns without waiting for the nodes. */
   void start(String... furtherFlags) {
     start("", _ -> List.of(furtherFlags));
@@ -86,6 +90,9 @@ public final class ThreeNodes implements AutoCloseable {
       flags.addAll(List.of("--shards-per-store=2", "--accept-unsigned-deploys"));
     } else {
       flags.add("--app=" + folder.resolve("app.jar"));
+    }
+    if (release.has(Release.ARCHIVES)) {
+      flags.addAll(List.of("--archive=" + archive(), "--archive-keep=876000h"));
     }
     if (release.has(Release.MESSAGES) && id.equals("c")) {
       flags.add("--jwt-secret-file=" + folder.resolve("jwt.secret"));

@@ -60,8 +60,8 @@ final class Cast {
     add(DEPLOYS, "basket", "waiting", WaitingWork::basket);
     add(CHAINED_KEYS, "raffle", "random-id", WaitingWork::raffle);
     addDebts(/* byClock= */ false);
-    // Only these two saved a turn's readings of the clock. The others paid again in each attempt.
-    if (release == CALL_LOGS || release == CHAINED_KEYS) {
+    // Only these saved a turn's readings of the clock. The others paid again in each attempt.
+    if (release == CALL_LOGS || release.has(CHAINED_KEYS)) {
       addDebts(/* byClock= */ true);
     }
   }

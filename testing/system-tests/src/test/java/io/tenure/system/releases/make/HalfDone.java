@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -22,7 +23,7 @@ final class HalfDone {
 
   private final Journeys moves = new Journeys(/* committedStep= */ 2);
   private final Journeys transfers = new Journeys(/* committedStep= */ 3);
-  private final Map<String, List<Fields>> commitsByObject = new HashMap<>();
+  private final Map<String, List<LoggedCommit>> commitsByObject = new HashMap<>();
 
   /** Moves or transfers: a source logs steps, and a target logs pieces and then the verdict. */
   private static final class Journeys {
@@ -60,10 +61,8 @@ final class HalfDone {
   private HalfDone(List<Fields> entries) {
     for (Fields entry : entries) {
       for (Fields command : entry.messages(1)) {
-        for (Fields operation : command.message(4).messages(3)) {
-          commitsByObject
-              .computeIfAbsent(operation.bytes(1).toStringUtf8(), _ -> new ArrayList<>())
-              .addAll(operation.messages(3));
+        for (LoggedCommit commit : LoggedCommit.allIn(command.message(4))) {
+          commitsByObject.computeIfAbsent(commit.object(), _ -> new ArrayList<>()).add(commit);
         }
         command.messages(240).forEach(this::noteMove);
         command.messages(250).forEach(this::noteTransfer);
@@ -125,15 +124,11 @@ final class HalfDone {
 
   /** The values that are left of an object's rows of one kind. */
   private List<ByteString> rows(String object, byte kind) {
-    Map<ByteString, Fields> lastWrites = new HashMap<>();
+    Map<ByteString, Optional<ByteString>> lastWrites = new HashMap<>();
     commitsByObject.getOrDefault(object, List.of()).stream()
-        .sorted(Comparator.comparingLong(commit -> commit.number(2)))
-        .flatMap(commit -> commit.messages(3).stream())
-        .filter(write -> write.bytes(1).startsWith(ByteString.copyFrom(new byte[] {kind})))
-        .forEach(write -> lastWrites.put(write.bytes(1), write));
-    return lastWrites.values().stream()
-        .filter(write -> write.has(2))
-        .map(write -> write.bytes(2))
-        .toList();
+        .sorted(Comparator.comparingLong(LoggedCommit::sequence))
+        .forEach(commit -> lastWrites.putAll(commit.writes()));
+    lastWrites.keySet().removeIf(key -> !key.startsWith(ByteString.copyFrom(new byte[] {kind})));
+    return lastWrites.values().stream().flatMap(Optional::stream).toList();
   }
 }

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -65,8 +66,13 @@ public final class Maker {
     load.start();
     if (release.has(Release.MESSAGES) && isKilled) {
       List<Integer> confirmed = load.confirmed();
+      Instant moment = Instant.now();
       cluster.run("backup", folder.resolve("backup").toString());
       write("backup.json", stories, load.stories(confirmed));
+      if (release.has(Release.ARCHIVES)) {
+        cluster.run("restore", cluster.archive().toString(), "--verify-only", "--at=" + moment);
+        Files.writeString(folder.resolve("moment"), moment.toString());
+      }
     }
     if (isKilled) {
       killAtEveryStage();

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** What the replicas of an old release's shards have in their logs. */
 final class ShardLogs {
@@ -27,10 +28,15 @@ final class ShardLogs {
 
   /** Takes at most so many entries from the end of each log. */
   ShardLogs(Path data, List<String> shards, int mostEntries) throws IOException {
+    Map<String, Map<String, List<ByteString>>> newest = new TreeMap<>();
+    for (String node : ThreeNodes.IDS) {
+      newest.put(node, NodeLogs.in(data.resolve(node, "groups"), shards));
+    }
     for (String shard : shards) {
       List<List<Fields>> replicas = new ArrayList<>();
       for (String node : ThreeNodes.IDS) {
-        replicas.add(read(data.resolve(node, "groups", shard, "log"), mostEntries));
+        Path folder = data.resolve(node, "groups", shard, "log");
+        replicas.add(lastOf(read(folder, mostEntries), newest.get(node).get(shard), mostEntries));
       }
       replicas.sort(Comparator.comparingLong(ShardLogs::lastIndex).reversed());
       logs.put(shard, replicas);
@@ -56,6 +62,14 @@ final class ShardLogs {
         .skip(Math.max(0, entries.size() - mostEntries))
         .map(Fields::parse)
         .toList();
+  }
+
+  private static List<Fields> lastOf(List<Fields> own, List<ByteString> newest, int mostEntries) {
+    var byIndex = new TreeMap<Long, Fields>();
+    Stream.concat(
+            own.stream(), newest.stream().map(it -> Fields.parse(it.substring(JRAFT_HEADER_BYTES))))
+        .forEach(entry -> byIndex.put(entry.number(INDEX), entry));
+    return byIndex.values().stream().skip(Math.max(0, byIndex.size() - mostEntries)).toList();
   }
 
   private static long lastIndex(List<Fields> log) {

@@ -77,7 +77,7 @@ final class WaitingWork {
             .formatted(root, rejects, byClock);
     Call begin = story.write(debtor, "begin", debt);
     // Its independent call has no name, so a later release may hold the turn. It may not pay again.
-    boolean mayBeHeld = byClock && release.has(Release.TRANSACTIONS);
+    boolean mayBeHeld = byClock && release == Release.CHAINED_KEYS;
     if (!root.equals("client")) {
       story.keep(begin);
       awaitPayment(story, bank);
