@@ -1,5 +1,5 @@
 // Calls between objects through an upgrade: those that go on all the time, and turns that the old build has left half done.
-const { defect, say, sleep, until, write, read, must, newKey, show } = require('../defects/lib');
+const { defect, say, sleep, until, request, write, read, must, newKey, show } = require('../defects/lib');
 
 const countOf = (node, name) => must(read(node, `debtor/${name}/count`));
 
@@ -23,9 +23,18 @@ class Relays {
   directions = new Set();
 
   static async create(cluster) {
-    const pairs = cluster.nodes.flatMap(from => cluster.nodes.filter(to => to !== from).map(to => ({ from, to, name: `${from.id}-to-${to.id}`, sent: 0 })));
+    const edges = cluster.nodes.slice(0, 3), pairs = edges.flatMap(from => edges.filter(to => to !== from).map(to => ({ from, to, name: `${from.id}-to-${to.id}`, sent: 0 })));
     await Promise.all(pairs.flatMap(({ from, to, name }) => [settleAt(from, name), settleAt(to, `${name}-callee`)]));
     return Object.assign(new Relays(), { cluster, pairs });
+  }
+
+  /** Keeps each caller moving between the regions. A move may be refused, or cut short. */
+  async move(isOver) {
+    for (let turn = 0; !isOver(); turn++) {
+      const { name } = this.pairs[turn % this.pairs.length], home = 'abc'[Math.floor(turn / this.pairs.length) % 3];
+      await request(this.cluster.nodes[turn % 3], 'POST', `/v1/admin/objects/debtor/${name}/move`, { body: JSON.stringify({ home }), timeout: 2000 });
+      await sleep(200);
+    }
   }
 
   run(isOver) {
@@ -56,9 +65,9 @@ class Relays {
 /** Turns of every kind that have paid on the old build, and cannot finish until their gate opens. */
 class HalfDoneTurns {
   /** `keepsClock` says that the old build saves a turn's readings of the clock, so that a turn may choose its callee by them. */
-  static async create(cluster, gates, keepsClock) {
+  static async create(cluster, gates, keepsClock, rejecting = ['alarm', 'undelivered', 'effect']) {
     const kinds = [...['client', 'message', 'alarm', 'undelivered', 'effect'].map(root => ({ root, rejects: false })),
-      ...['alarm', 'undelivered', 'effect'].map(root => ({ root, rejects: true }))];
+      ...rejecting.map(root => ({ root, rejects: true }))];
     const turns = gates.flatMap(gate => kinds.flatMap(kind => [...new Set([false, keepsClock])].map(byClock => ({ ...kind, gate, byClock }))))
       .map((debt, i) => ({ debt, name: Object.values(debt).join('-'), key: i % 4 ? newKey() : `opaque-${i}`, node: cluster.nodes[i % 3], bankNode: cluster.nodes[(i + 1 + i % 2) % 3] }));
     const halfDone = Object.assign(new HalfDoneTurns(), { cluster, turns });

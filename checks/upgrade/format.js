@@ -18,6 +18,17 @@ async function requireRaised(cluster) {
 
 const isMarked = node => fs.readFileSync(`${node.data}/identity`, 'utf8').startsWith('format 8,');
 
+/** A data folder's number is its format's plus three. */
+const isPastGoingBack = node => fs.readFileSync(`${node.data}/identity`, 'utf8').startsWith('format 9,');
+
+/** `old` are the nodes that a rolling upgrade has yet to reach. */
+async function requireUnfinished(cluster, old) {
+  let last;
+  const namesThem = async () => (last = await status(cluster)).output.includes(`until you have upgraded or removed ${old.map(node => node.id).sort().join(', ')}.`);
+  if (!await until(40, async () => await namesThem() && !last.hasFailed)) defect(`${old.map(node => node.id)} are old, and status says: ${last.output}`);
+  if (cluster.nodes.some(isPastGoingBack)) defect('a folder has the new format while an old node runs');
+}
+
 async function requireOldNodeNamed(node, old) {
   let answer;
   const namesIt = new RegExp(`an earlier release.* runs on \\[[^\\]]*\\b${old.id}\\b.*Do not run ./tenure vouch`);
@@ -54,7 +65,7 @@ async function requireRefusal(what, command, words) {
 
 /** `backup` is one that this build has taken since the format rose. */
 async function requireOldReleaseRefused(cluster, oldTree, backup) {
-  await requireRefusal('a backup by the old release', tenure(oldTree, 'backup', path.join(tmp, 'refused'), '--url', urlOf(cluster.a)), /older/);
+  await requireRefusal('a backup by the old release', tenure(oldTree, 'backup', path.join(tmp, 'refused'), '--url', urlOf(cluster.a1 ?? cluster.a)), /older/);
   await requireRefusal('a restore by the old release', tenure(oldTree, 'restore', '--verify-only', backup), /format/);
 
   const node = cluster.c, aside = `${node.data}.aside`;
@@ -75,4 +86,4 @@ async function requireOldReleaseRefused(cluster, oldTree, backup) {
   say('the old release is refused on a raised folder, on an empty one, as backup and as restore');
 }
 
-module.exports = { tenure, isMarked, requireWayBack, requireOldNodeNamed, requireRaised, requireOldReleaseRefused };
+module.exports = { tenure, isMarked, isPastGoingBack, requireUnfinished, requireWayBack, requireOldNodeNamed, requireRaised, requireOldReleaseRefused };
