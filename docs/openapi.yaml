@@ -602,7 +602,7 @@ paths:
     get:
       summary: Say which cluster this node belongs to
       responses:
-        "200": {description: "The id as `cluster`, or an empty object if the node knows none."}
+        "200": {description: "The id as `cluster` and the node's clock as `time`, or an empty object if the node knows none."}
   /v1/admin/changes:
     get:
       summary: Read the next page of the feed of changes

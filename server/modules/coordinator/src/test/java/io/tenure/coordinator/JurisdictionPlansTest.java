@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.Pool;
 import io.tenure.coordinator.membership.JurisdictionRules;
+import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
 import io.tenure.wire.Jurisdiction;
 import io.tenure.wire.NodeInfo;
@@ -50,6 +51,22 @@ class JurisdictionPlansTest {
     Layout layout = fleet.layout();
     assertThat(layout.poolOf(layout.shardForNew("chat/eu/x", "b"))).isEqualTo(new Pool("eu", "a"));
     assertThat(layout.poolOf(layout.shardForNew("chat/x/eu/", "a"))).isEqualTo(new Pool("", "a"));
+  }
+
+  @Test
+  void aRestoreHasBegun_itIsRefusedUntilThatIsComplete() {
+    ClusterMap.Builder map = fleet.layout().map().toBuilder().setGeneration(1);
+    assertThat(objectionToEuIn(map)).isEmpty();
+
+    map.getRestoreBuilder().setBackup("monday");
+    assertThat(objectionToEuIn(map)).get().asString().contains("a restore has begun");
+
+    map.getRestoreBuilder().setIsComplete(true);
+    assertThat(objectionToEuIn(map)).isEmpty();
+  }
+
+  private static Optional<String> objectionToEuIn(ClusterMap.Builder map) {
+    return new JurisdictionRules(new Layout(map.build())).objectionTo(EU);
   }
 
   @Test

@@ -6,8 +6,10 @@ import io.tenure.wire.RestoreRequest;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Makes the HTTP requests that restore one object. Any thread may use it. */
@@ -74,6 +76,18 @@ public final class RestoreClient {
     } catch (JacksonException _) {
       throw new Failed("what answers at --url is no node of a cluster");
     }
+  }
+
+  /** What a node's clock says. One of 0.4.0 does not tell. */
+  public Optional<String> time() throws Failed, InterruptedException {
+    return JsonMapper.shared()
+        .readTree(send("GET", "cluster", new byte[0]))
+        .optional("time")
+        .map(JsonNode::asString);
+  }
+
+  public Status status() throws Failed, InterruptedException {
+    return Contact.parse(send("GET", "status", new byte[0]));
   }
 
   /**

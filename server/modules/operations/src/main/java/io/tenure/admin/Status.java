@@ -22,6 +22,10 @@ public record Status(
     Traffic traffic,
     DeadLetterTotals deadLetters,
     List<JurisdictionStatus> jurisdictions) {
+  /** A cluster that is yet to be upgraded from before 0.4.0 sends no jurisdictions. */
+  public Status {
+    jurisdictions = jurisdictions == null ? List.of() : jurisdictions;
+  }
 
   /**
    * One process.

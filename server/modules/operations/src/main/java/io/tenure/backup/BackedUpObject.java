@@ -7,6 +7,7 @@ import io.tenure.wire.Entry;
 import io.tenure.wire.KeyRange;
 import io.tenure.wire.Lease;
 import io.tenure.wire.PreparedCommit;
+import io.tenure.wire.RestoreHead;
 import io.tenure.wire.StateKeys;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -96,6 +97,11 @@ public final class BackedUpObject {
   /** How often it had been erased. */
   public long erasures() throws BackupException, IOException {
     return unfinishedRestore().erasures();
+  }
+
+  /** The record of its latest restore. */
+  RestoreHead restoreHead() throws BackupException, IOException {
+    return unfinishedRestore().head();
   }
 
   /** The root of the transaction whose verdict it waits for, if there is one. */

@@ -47,6 +47,7 @@ public final class BackupCommand implements Callable<Integer> {
         throw new BackupException(
             storageOptions.place + " already holds a backup; name a new place");
       }
+      storageOptions.requireNoArchiveIn(storage);
       List<String> claims = storage.claims(Manifest.FILE);
       if (!claims.isEmpty()) {
         throw new BackupException(

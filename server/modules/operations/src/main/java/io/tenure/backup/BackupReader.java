@@ -25,6 +25,9 @@ public final class BackupReader {
 
   private record File(Source source, Chunk chunk) {}
 
+  static final String ABSENT =
+      "there is no backup here, or it is incomplete: it has no " + Manifest.FILE;
+
   final Manifest manifest;
   private final BackupStorage storage;
   private final Set<Integer> shards;
@@ -41,9 +44,8 @@ public final class BackupReader {
   }
 
   private static Manifest manifestIn(BackupStorage storage) throws BackupException, IOException {
-    String absent = "there is no backup here, or it is incomplete: it has no " + Manifest.FILE;
     return Manifest.decode(
-        storage.read(Manifest.FILE).orElseThrow(() -> new BackupException(absent)));
+        storage.read(Manifest.FILE).orElseThrow(() -> new BackupException(ABSENT)));
   }
 
   /** Whether the place has a backup that is complete. */

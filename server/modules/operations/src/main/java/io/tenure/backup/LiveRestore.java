@@ -3,6 +3,8 @@ package io.tenure.backup;
 import static java.util.stream.Collectors.joining;
 
 import io.tenure.admin.RestoreClient;
+import io.tenure.wire.RestoreRequest;
+import io.tenure.wire.RestoreRun;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -14,7 +16,7 @@ import java.util.function.Consumer;
 
 /** Sets objects of a live cluster back, side by side, and says how far it has got. */
 final class LiveRestore {
-  private static final int OBJECTS_AT_ONCE = 64;
+  static final int OBJECTS_AT_ONCE = 64;
 
   /** Up to so many objects are named one by one. */
   private static final int MOST_NAMED = 20;
@@ -25,8 +27,9 @@ final class LiveRestore {
   private final RestoreClient cluster;
   private final Consumer<String> progress;
 
-  /** Tells this command's restores from any others. */
-  final long id = ThreadLocalRandom.current().nextLong();
+  /** Its id tells this run's restores from any others. */
+  private final RestoreRequest.Builder identity =
+      RestoreRequest.newBuilder().setId(ThreadLocalRandom.current().nextLong());
 
   private final Set<String> done = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean hasWarned = new AtomicBoolean();
@@ -38,6 +41,15 @@ final class LiveRestore {
     this.progress = progress;
   }
 
+  long id() {
+    return identity.getId();
+  }
+
+  /** Has each object record this, so that the next run can take this one up. */
+  void belongTo(RestoreRun run) {
+    identity.setRun(run);
+  }
+
   /** The objects that have their new state. */
   Set<String> done() {
     return done;
@@ -46,11 +58,12 @@ final class LiveRestore {
   /** Begins no further object after a failure, which is often one that all would meet. */
   void restore(List<String> objects) throws BackupException, IOException, InterruptedException {
     String asOf = restorer.states().manifest().takenAt();
+    RestoreRequest own = identity.build();
     Parallel.forEachUntilFailure(
         objects,
         OBJECTS_AT_ONCE,
         object -> {
-          restorer.restore(object, cluster.forObject(object), id, this::warn);
+          restorer.restore(object, cluster.forObject(object), own, this::warn);
           done.add(object);
           if (objects.size() <= MOST_NAMED) {
             progress.accept("Restored %s as of %s.".formatted(printable(object), asOf));
@@ -65,7 +78,7 @@ final class LiveRestore {
   }
 
   void copy(String object, String copy) throws BackupException, IOException, InterruptedException {
-    restorer.restore(object, cluster.forObject(copy), id, () -> {});
+    restorer.restore(object, cluster.forObject(copy), identity.build(), () -> {});
     progress.accept(
         "%s now has the state that %s had at %s, without its alarms."
             .formatted(printable(copy), printable(object), restorer.states().manifest().takenAt()));

@@ -14,7 +14,6 @@ import io.tenure.wire.Restore;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -241,16 +240,25 @@ public record Manifest(
     return areKnown ? Stream.concat(ancestors.stream(), Stream.of(cluster)).toList() : List.of();
   }
 
+  /** The whole log of a retired shard has been reached. */
   List<Restore.Position> positions() {
-    return shards().stream()
+    Map<Integer, Long> indexes = shards().stream().collect(toMap(Source::group, Source::logIndex));
+    return roundedTerms().entrySet().stream()
         .map(
             it ->
                 Restore.Position.newBuilder()
-                    .setShard(it.group())
-                    .setLogIndex(it.logIndex())
-                    .setRoundedTerm(it.roundedTerm())
+                    .setShard(it.getKey())
+                    .setLogIndex(indexes.getOrDefault(it.getKey(), Long.MAX_VALUE))
+                    .setRoundedTerm(it.getValue())
                     .build())
         .toList();
+  }
+
+  /** By shard, for all that there had been. */
+  private Map<Integer, Long> roundedTerms() {
+    Map<Integer, Long> terms = new TreeMap<>(retiredTerms);
+    shards().forEach(it -> terms.put(it.group(), it.roundedTerm()));
+    return terms;
   }
 
   /** Nodes of an older release would misread what the backup holds. */
@@ -272,11 +280,7 @@ public record Manifest(
    */
   boolean isInThePastOf(ClusterMap map) {
     boolean isOwn = cluster.equals(map.getCluster());
-    Map<Integer, Long> termsThen = new HashMap<>();
-    if (isOwn) {
-      termsThen.putAll(retiredTerms);
-      shards().forEach(it -> termsThen.put(it.group(), it.roundedTerm()));
-    }
+    Map<Integer, Long> termsThen = isOwn ? roundedTerms() : Map.of();
     // Every shard counts, since an object takes its keys along when it moves.
     return (isOwn || isInThePastOf(map.getRestore()))
         && map.getGroupsList().stream()
@@ -285,19 +289,21 @@ public record Manifest(
 
   private boolean isInThePastOf(Restore origin) {
     OptionalLong moment = momentIn(id, cluster);
-    if (moment.isPresent()) {
+    Map<Integer, Long> termsThen = roundedTerms();
+    if (id.equals(origin.getBackup())) {
+      return true;
+    } else if (origin.getSourcePositionsList().stream()
+        .anyMatch(it -> it.getRoundedTerm() != termsThen.getOrDefault(it.getShard(), 0L))) {
+      return false;
+    } else if (moment.isPresent()) {
       return moment.getAsLong() <= momentIn(origin.getBackup(), cluster).orElse(0);
     }
     Predicate<Source> wasReached =
         shard ->
             origin.getSourcePositionsList().stream()
                 .anyMatch(
-                    it ->
-                        it.getShard() == shard.group()
-                            && it.getRoundedTerm() == shard.roundedTerm()
-                            && it.getLogIndex() >= shard.logIndex());
-    return id.equals(origin.getBackup())
-        || (cluster.equals(origin.getSourceCluster()) && shards().stream().allMatch(wasReached));
+                    it -> it.getShard() == shard.group() && it.getLogIndex() >= shard.logIndex());
+    return cluster.equals(origin.getSourceCluster()) && shards().stream().allMatch(wasReached);
   }
 
   /** Whether an object with as many commits in both has the same ones. A vouch gives some up. */

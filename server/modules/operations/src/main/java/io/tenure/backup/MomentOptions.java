@@ -4,14 +4,17 @@ import io.tenure.backup.archive.Archive;
 import io.tenure.backup.archive.Moment;
 import io.tenure.backup.archive.Times;
 import io.tenure.backup.storage.BackupStorage;
+import io.tenure.wire.Restore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import picocli.CommandLine.Option;
 
 /** Which moment of an archive a command is to read. */
 public final class MomentOptions {
   private static final String LATEST = "latest";
+  private static final String BACKUP = "backup";
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
   private static final Duration POLL = Duration.ofMillis(200);
 
@@ -20,7 +23,7 @@ public final class MomentOptions {
       paramLabel = "TIME",
       description =
           "PLACE is an archive, and this moment of it is wanted: an ISO 8601 time like"
-              + " 2027-01-10T08:30:00Z, or 'latest'.")
+              + " 2027-01-10T08:30:00Z, or 'latest'. In a place that has a backup too, 'backup' means that.")
   private String at;
 
   @Option(
@@ -30,7 +33,66 @@ public final class MomentOptions {
   private String cluster;
 
   public boolean isGiven() {
-    return at != null;
+    return at != null && !at.equals(BACKUP);
+  }
+
+  boolean isLatest() {
+    return LATEST.equals(at);
+  }
+
+  /** Whether a command is to read the place's archive, and not a backup there. */
+  public boolean meansArchiveIn(BackupStorage place) throws BackupException, IOException {
+    if (at != null) {
+      return isGiven();
+    } else if (!BackupReader.isIn(place)) {
+      requireArchiveIn(place);
+      return true;
+    } else if (showsArchive(place)) {
+      throw new BackupException(
+          "this place holds both an archive and a backup. Give --at TIME, --at latest or --at backup,"
+              + " or move %s and the folder %s to a place of their own"
+                  .formatted(Manifest.FILE, new BackupReader(place).manifest().id()));
+    }
+    return false;
+  }
+
+  private static void requireArchiveIn(BackupStorage place) throws BackupException {
+    try {
+      if (Archive.clustersIn(place).isEmpty()) {
+        throw new BackupException(BackupReader.ABSENT + ". There is no archive either");
+      }
+    } catch (IOException e) {
+      throw new BackupException(
+          "%s. An archive cannot be looked for: %s".formatted(BackupReader.ABSENT, e));
+    }
+  }
+
+  /** Whoever reads a backup need not be allowed to list its place. */
+  private static boolean showsArchive(BackupStorage place) {
+    try {
+      return !Archive.clustersIn(place).isEmpty();
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Whether the options alone say which moment of which history is meant. */
+  boolean isExactIn(BackupStorage place) throws IOException {
+    return !isLatest() && (cluster != null || Archive.clustersIn(place).size() <= 1);
+  }
+
+  /**
+   * For a cluster whose restore may have begun. Since then a later moment may have become the
+   * latest, and that cluster may have begun its own history in the place.
+   */
+  Moment momentFor(Restore begun, BackupStorage place)
+      throws BackupException, IOException, InterruptedException {
+    Optional<String> source = Optional.of(begun.getSourceCluster());
+    Archive archive = archiveIn(place, source);
+    OptionalLong first = Manifest.momentIn(begun.getBackup(), archive.cluster());
+    return isLatest() && begun.getWasLatest() && first.isPresent()
+        ? new Moment(archive, first.getAsLong())
+        : momentIn(archive);
   }
 
   public Archive archiveIn(BackupStorage place, Optional<String> live)
@@ -41,7 +103,7 @@ public final class MomentOptions {
   /** The latest, unless one is named. */
   public Moment momentIn(Archive archive)
       throws BackupException, IOException, InterruptedException {
-    if (at != null && !at.equals(LATEST)) {
+    if (isGiven() && !isLatest()) {
       return new Moment(archive, Times.parse(at));
     }
     long end = archive.end();

@@ -5,6 +5,7 @@ import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Jurisdictions;
+import io.tenure.wire.ObjectNames;
 import io.tenure.wire.RestoreHead;
 import io.tenure.wire.RestoreRequest;
 import java.io.IOException;
@@ -38,9 +39,10 @@ record ObjectRestorer(
    * If the target has another name, it must not exist, and gets no alarms. Those would repeat the
    * original's work.
    *
-   * @param id random. The object's record of the restore has it
+   * @param identity has the id and the run, which the object's record of the restore gets
    */
-  void restore(String object, RestoreClient target, long id, Runnable beforeDecision)
+  void restore(
+      String object, RestoreClient target, RestoreRequest identity, Runnable beforeDecision)
       throws BackupException, IOException, InterruptedException {
     boolean isCopy = !object.equals(target.object());
     RestoreHead head = StateUpload.awaitEndOfCopying(target);
@@ -52,6 +54,7 @@ record ObjectRestorer(
       throw new BackupException(
           "a copy must lie in the same jurisdiction as its original. Nothing was changed");
     }
+    requireJurisdictionOf(object, borders);
     if (!forgetsKeys && !isCopy && !states.manifest().isInThePastOf(cluster)) {
       throw new BackupException(
           "this backup may hold calls and messages that this cluster has never seen, or has given"
@@ -59,18 +62,24 @@ record ObjectRestorer(
               + " the whole backup, or give --forget-keys if none of them can come again");
     }
     BackedUpObject past = states.object(object);
-    if (isCopy
-        && past.erasures()
-            < StateUpload.awaitEndOfCopying(target.forObject(object)).getErasures()) {
+    boolean isForeign =
+        !states.manifest().cluster().equals(cluster.getCluster())
+            && !states.manifest().isInThePastOf(cluster);
+    RestoreHead original = isCopy ? StateUpload.awaitEndOfCopying(target.forObject(object)) : head;
+    if (isForeign && original.getErasures() > original.getImportedErasures()) {
+      throw new BackupException(
+          "%s has been erased here, and another history's state may be from before that. Nothing was changed"
+              .formatted(LiveRestore.printable(object)));
+    } else if (isCopy && past.erasures() < original.getErasures()) {
       throw new BackupException(
           LiveRestore.printable(object) + " has been erased since then, so nothing was changed");
     }
+    // Another history's count of erasures says nothing about those of this one.
     RestoreRequest.Builder request =
-        RestoreRequest.newBuilder()
+        identity.toBuilder()
             .setNumber(head.getNumber() + 1)
-            .setId(id)
             .setLastEvent(past.lastEvent())
-            .setErasures(isCopy ? head.getErasures() : past.erasures())
+            .setErasures(isCopy || isForeign ? head.getErasures() : past.erasures())
             .setOnlyCreates(isCopy);
     try (var files = new PieceFiles(scratch)) {
       past.forEachRow(
@@ -84,6 +93,15 @@ record ObjectRestorer(
           });
       if (!new StateUpload(target, files).tryToRun(request, beforeDecision)) {
         throw new BackupException(target.object() + " exists already, and was left as it is");
+      }
+    }
+  }
+
+  /** As for a whole cluster, an object that lay within a jurisdiction goes nowhere else. */
+  private void requireJurisdictionOf(String object, Jurisdictions borders) throws BackupException {
+    for (Manifest.Source shard : states.manifest().shards()) {
+      if (ObjectNames.hasPrefix(object, shard.prefix())) {
+        RestorePlan.requireJurisdictionOf(shard, borders);
       }
     }
   }

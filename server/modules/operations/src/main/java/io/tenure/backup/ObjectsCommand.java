@@ -5,12 +5,11 @@ import io.tenure.backup.archive.Archive;
 import io.tenure.backup.archive.Moment;
 import io.tenure.backup.archive.Times;
 import io.tenure.backup.storage.BackupStorage;
-import io.tenure.wire.Lease;
 import io.tenure.wire.ObjectNames;
+import io.tenure.wire.RestoreRun;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,9 +20,6 @@ import picocli.CommandLine.Option;
 
 /** The part of {@code ./tenure restore} that sets objects of a live cluster back. */
 final class ObjectsCommand {
-  /** The archive is at most so far behind, as long as all is well. */
-  private static final Duration USUAL_LAG = Duration.ofSeconds(2);
-
   // Repairs objects without a second cluster. Off because it discards their later writes. Give it
   // after a bug has damaged them. See journal/repairing-one-object.md.
   @Option(
@@ -142,8 +138,10 @@ final class ObjectsCommand {
       Selection wanted = type != null ? Selection.ofType(Optional.of(type)) : Selection.of(objects);
       StateTable states = StateTable.of(moment, wanted, scratch);
       var restorer = new ObjectRestorer(states, dueAlarms, forgetsKeys, scratch);
+      var present = new Present(own, edges, scratch);
+      var runs = new RestoreRuns(states.manifest().id(), type != null ? Set.of(type) : objects);
       if (type != null) {
-        addChanged(states, presentOf(own, wanted, scratch));
+        objects.addAll(present.changedSince(states, wanted, runs));
         objects.removeIf(moment::isErased);
         archive.noteOnPlacesNotGiven().ifPresent(System.out::println);
       }
@@ -159,33 +157,56 @@ final class ObjectsCommand {
             "%s had no state at %s, so nothing was changed"
                 .formatted(LiveRestore.some(stateless), Times.instant(moment.time())));
       } else if (type == null) {
-        requireKnown(stateless, states, own, scratch);
+        requireKnown(stateless, states, present);
       } else {
         System.out.printf(
             "%d objects of the type have changed since then, and %d of those had no state.%n",
             objects.size(), stateless.size());
       }
-      runAndTellUndo(new LiveRestore(restorer, edges, System.out::println), own);
+      var live = new LiveRestore(restorer, edges, System.out::println);
+      if (copy == null && own.isPresent()) {
+        if (type == null) {
+          runs.askEach(objects, edges);
+        }
+        runAndTellUndo(live, own.get(), runs, edges);
+      } else {
+        if (copy == null) {
+          System.out.println(
+              "This cluster keeps no history in this place, so no moment there undoes this.");
+        }
+        try {
+          run(live);
+        } finally {
+          tellWhatIsLeft(live);
+        }
+      }
     }
   }
 
-  private void runAndTellUndo(LiveRestore live, Optional<Archive> own)
+  private void runAndTellUndo(LiveRestore live, Archive own, RestoreRuns runs, RestoreClient edges)
       throws BackupException, IOException, InterruptedException {
-    Undo undo = null;
-    if (copy == null && own.isPresent()) {
-      undo = new Undo(own.get());
-    } else if (copy == null) {
-      System.out.println(
-          "This cluster keeps no history in this place, so no moment there undoes this.");
+    long now = own.end();
+    RestoreRun run = runs.unfinishedOrNew(now);
+    Set<String> all = new LinkedHashSet<>(runs.objectsOf(run));
+    if (!all.isEmpty()) {
+      System.out.printf(
+          "Taking up the run of this command that began after %s, and did not end.%n",
+          Times.instant(run.getBeganAfter()));
     }
+    Set<String> earlier = Set.copyOf(all);
+    all.addAll(objects);
+    live.belongTo(run);
     try {
       run(live);
     } finally {
       tellWhatIsLeft(live);
-      if (undo != null && !live.done().isEmpty()) {
-        undo.describe(live.done(), live.id).forEach(System.out::println);
+      if (!live.done().isEmpty() || !earlier.isEmpty()) {
+        new Undo(own, run, live.id())
+            .describe(all, live.done(), runs.decidedObjectsOf(run))
+            .forEach(System.out::println);
       }
     }
+    RestoreRuns.end(run, all, edges);
   }
 
   private void run(LiveRestore live) throws BackupException, IOException, InterruptedException {
@@ -241,8 +262,7 @@ final class ObjectsCommand {
    * An object that had no state is deleted. That must not happen to one whose history lies
    * elsewhere, and a misspelt name must not pass for a success.
    */
-  private static void requireKnown(
-      List<String> stateless, StateTable then, Optional<Archive> own, Scratch scratch)
+  private static void requireKnown(List<String> stateless, StateTable then, Present present)
       throws BackupException, IOException, InterruptedException {
     Set<String> unborn = new LinkedHashSet<>();
     for (String object : stateless) {
@@ -251,7 +271,7 @@ final class ObjectsCommand {
       }
     }
     if (!unborn.isEmpty()) {
-      StateTable now = presentOf(own, Selection.of(unborn), scratch);
+      StateTable now = present.of(Selection.of(unborn));
       for (String object : unborn) {
         if (now.object(object).lease().getSequence() == 0) {
           throw new BackupException(
@@ -259,46 +279,6 @@ final class ObjectsCommand {
                   .formatted(LiveRestore.printable(object)));
         }
       }
-    }
-  }
-
-  /** The objects as they are at about the time of this call. */
-  private static StateTable presentOf(Optional<Archive> own, Selection wanted, Scratch scratch)
-      throws BackupException, IOException, InterruptedException {
-    Archive archive =
-        own.orElseThrow(
-            () ->
-                new BackupException(
-                    "this cluster keeps no history in this place, so its newer objects are unknown."
-                        + " Name only objects that had state"));
-    // By this machine's clock alone, a slow one would miss the latest changes.
-    long soon = Math.max(Times.now(), archive.end() + USUAL_LAG.toNanos());
-    return StateTable.of(new Moment(archive, soon), wanted, scratch);
-  }
-
-  private void addChanged(StateTable then, StateTable now)
-      throws BackupException, IOException, InterruptedException {
-    boolean isOneHistory = then.manifest().isContinuedBy(now.manifest());
-    boolean[] isAny = {false};
-    StateTable.Visitor addIfChanged =
-        some -> {
-          isAny[0] = true;
-          for (String object : some) {
-            Lease before = then.object(object).lease();
-            Lease after = now.object(object).lease();
-            boolean isSame =
-                isOneHistory
-                    && before.getSequence() == after.getSequence()
-                    && after.getPreparedSequence() == 0;
-            if (!isSame) {
-              objects.add(object);
-            }
-          }
-        };
-    then.forEachObject(addIfChanged);
-    now.forEachObject(addIfChanged);
-    if (!isAny[0]) {
-      throw new BackupException("the archive has no object of the type " + type);
     }
   }
 }

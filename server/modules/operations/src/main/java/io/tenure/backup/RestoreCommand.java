@@ -5,6 +5,7 @@ import io.tenure.backup.archive.ArchiveCheck;
 import io.tenure.backup.archive.Moment;
 import io.tenure.backup.archive.Times;
 import io.tenure.backup.storage.BackupStorage;
+import io.tenure.wire.Restore;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -89,7 +90,7 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     checkOptions();
     try (BackupStorage storage = storageOptions.open()) {
-      if (when.isGiven() || (!BackupReader.isIn(storage) && hasArchive(storage))) {
+      if (when.meansArchiveIn(storage)) {
         useArchive(storage);
       } else {
         useBackup(new BackupReader(storage));
@@ -103,15 +104,6 @@ public final class RestoreCommand implements Callable<Integer> {
     return 1;
   }
 
-  /** Whoever restores a backup need not be allowed to list its place. */
-  private static boolean hasArchive(BackupStorage storage) {
-    try {
-      return !Archive.clustersIn(storage).isEmpty();
-    } catch (IOException _) {
-      return false;
-    }
-  }
-
   private void useBackup(BackupReader backup)
       throws BackupException, IOException, InterruptedException {
     if (onlyVerifies) {
@@ -122,8 +114,9 @@ public final class RestoreCommand implements Callable<Integer> {
     } else if (releases) {
       new Restorer(backup, clusterOptions.connect(), System.out::println).release();
     } else {
+      var hosts = ServingHosts.of(clusterOptions.connectToEdges(), clusterOptions.patience());
       new Restorer(backup, clusterOptions.connectToRestore(), System.out::println)
-          .restore(renaming, purpose());
+          .restore(renaming, purpose(), when.isLatest(), hosts);
     }
   }
 
@@ -142,12 +135,23 @@ public final class RestoreCommand implements Callable<Integer> {
     } else if (objects.isGiven()) {
       objects.restoreFrom(place, when, clusterOptions);
     } else {
-      Moment moment = when.momentIn(when.archiveIn(place, Optional.empty()));
+      Moment moment = when.momentFor(begunFrom(place), place);
       System.out.printf("Rebuilding the cluster as of %s.%n", Times.instant(moment.time()));
       try (var scratch = new Scratch()) {
         useBackup(moment.extract(Selection.EVERYTHING, scratch));
       }
     }
+  }
+
+  /** What an earlier run has begun. The cluster is asked only if that matters for the moment. */
+  private Restore begunFrom(BackupStorage place)
+      throws BackupException, IOException, InterruptedException {
+    if (onlyVerifies || Archive.clustersIn(place).isEmpty() || when.isExactIn(place)) {
+      return Restore.getDefaultInstance();
+    }
+    ClusterClient cluster = clusterOptions.connectToRestore();
+    cluster.awaitStart(System.out::println);
+    return cluster.currentLayout().map().getRestore();
   }
 
   private Restorer.Purpose purpose() {

@@ -93,18 +93,34 @@ final class RestorePlan {
   private static void requireJurisdictionsOf(Manifest manifest, Layout layout)
       throws BackupException {
     for (Source source : manifest.shards()) {
-      String name = source.jurisdiction();
-      Optional<String> prefix = layout.jurisdictions().named(name).map(Jurisdiction::getPrefix);
-      if (!name.isEmpty() && !prefix.equals(Optional.of(source.prefix()))) {
-        throw new BackupException(
-            "the backup has jurisdiction %s, with the prefix '%s'. First declare it in this cluster, with ./tenure jurisdiction add"
-                .formatted(name, source.prefix()));
-      }
+      requireJurisdictionOf(source, layout.jurisdictions());
     }
     for (Jurisdiction each : layout.jurisdictions().all()) {
       if (!layout.jurisdictions().isInForce(each.getName())) {
         throw new BackupException(
             "jurisdiction %s has no shards yet. See ./tenure status".formatted(each.getName()));
+      }
+    }
+  }
+
+  static void requireJurisdictionOf(Source shard, Jurisdictions declared) throws BackupException {
+    String name = shard.jurisdiction();
+    Optional<String> prefix = declared.named(name).map(Jurisdiction::getPrefix);
+    if (!name.isEmpty() && !prefix.equals(Optional.of(shard.prefix()))) {
+      throw new BackupException(
+          "the backup has jurisdiction %s, with the prefix '%s'. First declare it in this cluster, with ./tenure jurisdiction add"
+              .formatted(name, shard.prefix()));
+    }
+  }
+
+  /** Coordinators of 0.4.0 let a jurisdiction be declared after the plan was fixed. */
+  static void requireAllJurisdictions(Restore begun, Layout layout) throws BackupException {
+    for (Jurisdiction each : layout.jurisdictions().all()) {
+      if (begun.getDestinationsList().stream()
+          .noneMatch(it -> it.getJurisdiction().equals(each.getName()))) {
+        throw new BackupException(
+            "jurisdiction %s was declared after this restore had begun, so its objects would lie outside. Start a new cluster, and declare it first"
+                .formatted(each.getName()));
       }
     }
   }

@@ -12,7 +12,6 @@ import io.tenure.wire.Restore;
 import io.tenure.wire.Role;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -36,7 +35,10 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
     REPLACEMENT
   }
 
-  void restore(Map<String, String> renaming, Purpose stated)
+  /**
+   * @param isLatest whether the backup was asked for as an archive's latest moment
+   */
+  void restore(Map<String, String> renaming, Purpose stated, boolean isLatest, ServingHosts hosts)
       throws BackupException, IOException, InterruptedException {
     Manifest manifest = backup.manifest;
     cluster.awaitStart(progress);
@@ -53,6 +55,7 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
       progress.accept(
           "Nothing was changed: this cluster took this backup earlier, and has kept what was written"
               + " since. To go back to the backup, start a new cluster with --await-restore.");
+      requireRunnableCode(hosts.await());
       return;
     }
     requireLater(Math.max(layout.map().getGeneration(), presentGeneration()));
@@ -61,9 +64,12 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
     progress.accept("The backup is sound: " + manifest.summary() + ".");
     Purpose purpose = safePurposeFor(stated);
     if (!hasBegun) {
+      // A jurisdiction may have been declared while the backup was read.
+      wanted = RestorePlan.propose(manifest, cluster.currentLayout(), renaming);
       begun =
           request(
               withHoldFor(purpose, wanted)
+                  .setWasLatest(isLatest)
                   .setIdSecret(ByteString.fromHex(manifest.idSecret()))
                   .setHasLostIdSecret(manifest.mayHaveLostIds())
                   .setSourceCluster(manifest.cluster())
@@ -74,17 +80,26 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
     }
     RestorePlan.requireSame(begun, manifest, renaming);
     if (!begun.getIsComplete()) {
+      RestorePlan.requireAllJurisdictions(begun, cluster.currentLayout());
       fill(begun, moved);
       Restore.Builder last = withHoldFor(purpose, begun);
       begun = request(last.setIsComplete(true).build(), Restore::getIsComplete);
     }
-    if (!await(Restorer::isStaffed, cluster.patience())) {
-      progress.accept("Some shards have no host yet. See ./tenure status.");
-    }
+    long generation = cluster.currentLayout().map().getGeneration();
+    Optional<ServingHosts.Lack> lack = hosts.await();
     progress.accept(
-        "Restored. The cluster serves, as generation %d."
-            .formatted(cluster.currentLayout().map().getGeneration()));
+        "Restored%s as generation %d."
+            .formatted(lack.isEmpty() ? ". The cluster serves," : ",", generation));
+    lack.filter(it -> !it.needsOperator()).map(ServingHosts.Lack::sentence).ifPresent(progress);
     settleHold(begun, purpose);
+    requireRunnableCode(lack);
+  }
+
+  private static void requireRunnableCode(Optional<ServingHosts.Lack> lack) throws BackupException {
+    if (lack.isPresent() && lack.get().needsOperator()) {
+      throw new BackupException(
+          "the restore is complete, but its objects are not served. " + lack.get().sentence());
+    }
   }
 
   private Purpose safePurposeFor(Purpose stated)
@@ -192,11 +207,6 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
                 .count()
             >= stores
         && layout.map().getGroupsList().stream().allMatch(Group::getFounded);
-  }
-
-  private static boolean isStaffed(Layout layout) {
-    List<Group> shards = layout.groups(Group.Kind.SHARD);
-    return shards.stream().allMatch(shard -> shard.getHostsCount() > 0);
   }
 
   private void fill(Restore begun, MovedObjects moved)

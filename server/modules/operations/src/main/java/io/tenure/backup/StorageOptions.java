@@ -1,8 +1,10 @@
 package io.tenure.backup;
 
+import io.tenure.backup.archive.Archive;
 import io.tenure.backup.storage.BackupStorage;
 import io.tenure.backup.storage.SplitStorage;
 import io.tenure.wire.Jurisdictions;
+import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -34,6 +36,17 @@ public final class StorageOptions {
     Map<String, BackupStorage> parts = new TreeMap<>();
     placesOf.forEach((name, its) -> parts.put(name, s3.open(its, name, /* isPatient= */ true)));
     return new SplitStorage(s3.open(place, Jurisdictions.NONE, /* isPatient= */ true), parts);
+  }
+
+  /** An archive's purges and its readers know nothing of a backup among its files. */
+  void requireNoArchiveIn(BackupStorage opened) throws BackupException, IOException {
+    Map<String, String> places = new TreeMap<>(placesOf);
+    places.put(Jurisdictions.NONE, place);
+    for (Map.Entry<String, String> each : places.entrySet()) {
+      if (!Archive.clustersIn(partFor(each.getKey(), opened)).isEmpty()) {
+        throw new BackupException(each.getValue() + " holds an archive; name a new place");
+      }
+    }
   }
 
   public static BackupStorage partFor(String jurisdiction, BackupStorage storage)

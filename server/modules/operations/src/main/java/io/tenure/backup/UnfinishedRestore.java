@@ -45,6 +45,10 @@ final class UnfinishedRestore {
     return RestorePieces.isDecided(head);
   }
 
+  RestoreHead head() {
+    return head;
+  }
+
   long erasures() {
     return head.getErasures();
   }

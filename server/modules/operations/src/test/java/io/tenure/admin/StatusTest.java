@@ -15,6 +15,8 @@ import io.tenure.wire.Role;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A thousand nodes in five regions. Shard N is on the stores a-N, b-N and c-N, led by the first,
@@ -30,6 +32,15 @@ class StatusTest {
   void allAreAlive_nothingIsWrong() {
     assertThat(status().ok()).isTrue();
     assertThat(text()).contains("1000 nodes", "Nothing is wrong.");
+  }
+
+  @Test
+  void anEarlierReleaseSendsNoJurisdictions_itsStatusIsShown() {
+    ObjectNode sent = JsonMapper.shared().valueToTree(status());
+    sent.remove("jurisdictions");
+
+    assertThat(new StatusText(Contact.parse(sent.toString()), /* all= */ false).text())
+        .contains("Nothing is wrong.");
   }
 
   @Test

@@ -24,6 +24,7 @@ import io.tenure.wire.RestoreHead;
 import io.tenure.wire.RestoreHead.Stage;
 import io.tenure.wire.RestorePiece;
 import io.tenure.wire.RestorePieces;
+import io.tenure.wire.RestoreRequest;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.TransactionId;
 import java.net.InetAddress;
@@ -130,7 +131,10 @@ class BackedUpObjectTest {
     try (var scratch = new Scratch()) {
       StateTable states = StateTable.of(backupOf("", preparedCallee()), CALLEE, scratch);
       var restorer = new ObjectRestorer(states, null, /* forgetsKeys= */ true, scratch);
-      assertThatThrownBy(() -> restorer.restore("t/callee", client, 1, () -> {}))
+      assertThatThrownBy(
+              () ->
+                  restorer.restore(
+                      "t/callee", client, RestoreRequest.getDefaultInstance(), () -> {}))
           .hasMessageContaining("this command is newer than the cluster");
       assertThat(requests).hasValue(1);
     } finally {

@@ -74,7 +74,7 @@ class HeldRestoreTest {
     try (HttpClient client = HttpClient.newHttpClient()) {
       var relay = new HttpRelay(List.of(url), client, Optional.empty());
       new Restorer(backupWith(idSecret), new ClusterClient(relay, Duration.ofMinutes(1)), _ -> {})
-          .restore(Map.of(), Restorer.Purpose.REPLACEMENT);
+          .restore(Map.of(), Restorer.Purpose.REPLACEMENT, /* isLatest= */ false, Optional::empty);
     } finally {
       node.stop(0);
     }

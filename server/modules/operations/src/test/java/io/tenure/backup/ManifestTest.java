@@ -111,6 +111,23 @@ class ManifestTest {
   }
 
   @Test
+  void aClusterWasRestoredFromAMomentAfterAVouch_aMomentFromBeforeItIsNotInItsPast() {
+    Manifest origin = backup(Manifest.idOfMoment("old", 30), "old", 30, Terms.SKIPPED_BY_VOUCH);
+    ClusterMap.Builder map = ClusterMap.newBuilder().setCluster("new");
+    map.getRestoreBuilder()
+        .setBackup(origin.id())
+        .setSourceCluster("old")
+        .addAllSourcePositions(origin.positions());
+
+    assertThat(backup(Manifest.idOfMoment("old", 20), "old", 20).isInThePastOf(map.build()))
+        .isFalse();
+    assertThat(
+            backup(Manifest.idOfMoment("old", 25), "old", 25, Terms.SKIPPED_BY_VOUCH)
+                .isInThePastOf(map.build()))
+        .isTrue();
+  }
+
+  @Test
   void itsClusterWasRestored_theNextKnowsAllItsAncestorsOrNone() {
     String time = "2026-01-01T00:00:00Z";
     var knowing =

@@ -155,6 +155,6 @@ class StartingClusterTest {
     Files.write(folder.resolve(Manifest.FILE), manifest.encode());
     ClusterClient cluster = clientWith(patience);
     new Restorer(new BackupReader(new FolderStorage(folder)), cluster, progress::add)
-        .restore(Map.of(), Restorer.Purpose.REPLACEMENT);
+        .restore(Map.of(), Restorer.Purpose.REPLACEMENT, /* isLatest= */ false, Optional::empty);
   }
 }

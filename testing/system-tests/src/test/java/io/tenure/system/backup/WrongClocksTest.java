@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.system.Clusters;
 import io.tenure.system.TestJars;
+import io.tenure.testkit.Client;
 import io.tenure.testkit.Cluster;
 import io.tenure.testkit.Name;
 import io.tenure.testkit.Node;
+import io.tenure.testkit.Patience;
 import io.tenure.testkit.Program;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -88,7 +90,33 @@ class WrongClocksTest {
     }
   }
 
+  @Test
+  void theCommandsClockIsFarAhead_aTypeIsStillSetBack() throws IOException {
+    Name register = Name.fresh("register");
+    Client edge = cluster.edge("c");
+    edge.insist(register.post("set", "{\"value\":1}").withKey("first")).value();
+    Instant past = Instant.now().plusMillis(400);
+    Patience.await("every clock to pass the moment")
+        .until(() -> Instant.now().minusMillis(400).isAfter(past));
+    edge.insist(register.post("set", "{\"value\":2}").withKey("second")).value();
+
+    new Commands(work, List.of(shiftBy(20 * 60_000)))
+        .succeed(
+            "restore",
+            cluster.folder().resolve("archive"),
+            "--at=" + past,
+            "--type=register",
+            Commands.urlOf(cluster));
+
+    assertThat(edge.insist(register.get("get")).value().intValue()).isOne();
+  }
+
   private void restartShifted(Node node, int millis) throws IOException {
+    node.restartUnder(List.of("env", shiftBy(millis)));
+  }
+
+  /** A variable of the environment. */
+  private String shiftBy(int millis) throws IOException {
     Path source = Files.writeString(work.resolve("clock.c"), SHIM);
     Path library = work.resolve("clock" + millis + ".so");
     List<String> command =
@@ -104,6 +132,6 @@ class WrongClocksTest {
     try (Program compiler = Program.start(work.resolve("cc.log"), command)) {
       assertThat(compiler.awaitExit()).as(compiler.output()).isZero();
     }
-    node.restartUnder(List.of("env", "LD_PRELOAD=" + library));
+    return "LD_PRELOAD=" + library;
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.cluster.Layout;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Generations;
 import io.tenure.wire.Jurisdiction;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
@@ -56,7 +57,19 @@ public record JurisdictionRules(Layout layout) {
                 "%s exists, with the prefix '%s' and the regions %s. It can only be extended"
                     .formatted(it.getName(), it.getPrefix(), it.getRegionsList()))
         .or(() -> objectionToPrefix(wish.getPrefix()))
-        .or(() -> objectionToRegions(wish));
+        .or(() -> objectionToRegions(wish))
+        .or(this::objectionDuringRestore);
+  }
+
+  /** A restore fixes each object's shard as it begins, and writes rows without regard to moves. */
+  private Optional<String> objectionDuringRestore() {
+    return Generations.awaitsRestore(layout.map())
+            && !layout.map().getRestore().getBackup().isEmpty()
+        ? Optional.of(
+            "a restore has begun, and puts those objects outside. Finish it, and then declare the"
+                + " jurisdiction, which brings them in. If they may never lie outside, start a new"
+                + " cluster and declare it first")
+        : Optional.empty();
   }
 
   private Optional<String> objectionToPrefix(String prefix) {

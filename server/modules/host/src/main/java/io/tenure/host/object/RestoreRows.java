@@ -99,6 +99,8 @@ record RestoreRows(Turn turn) {
       return Replies.error(Status.UNKNOWN_TYPE, "there is no such type. Deploy its code first");
     } else if (!bringsState && request.hasReadsFrom()) {
       return replyWith(rowsFrom(request.getReadsFrom()));
+    } else if (!bringsState && request.hasRun() && request.getRun().equals(head().getRun())) {
+      put(head().toBuilder().setRun(request.getRun().toBuilder().setHasEnded(true)));
     }
     if (request.getOnlyCreates() && request.getNumber() == 0) {
       return replyWith(create(request, objectExists.getAsBoolean(), type));
@@ -114,8 +116,9 @@ record RestoreRows(Turn turn) {
     }
     if (request.getNumber() == head().getNumber() + 1) {
       discardUpload();
+      RestoreHead.Builder next = RestoreHead.newBuilder();
       put(
-          withErasuresOf(request, RestoreHead.newBuilder())
+          withErasuresOf(request, request.hasRun() ? next.setRun(request.getRun()) : next)
               .setNumber(request.getNumber())
               .setId(request.getId())
               .setPieces(request.getPieces())

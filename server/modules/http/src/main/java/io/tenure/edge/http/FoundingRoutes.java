@@ -9,8 +9,10 @@ import io.tenure.admin.FoundingControls;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.wire.InitOutcome;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** The paths that found a cluster and name it. A node has them before it has a map. */
@@ -30,7 +32,8 @@ final class FoundingRoutes {
         node.founding().orElseThrow(() -> new Refusal(Code.UNAVAILABLE, "this node is starting"));
     if (path.equals(CLUSTER)) {
       Routes.allow(request, GET, HEAD);
-      return CompletableFuture.completedFuture(naming(founding.clusterId()));
+      return CompletableFuture.completedFuture(
+          Responses.json(founding.clusterId().map(FoundingRoutes::withTime).orElse(Map.of())));
     }
     Routes.allow(request, POST);
     String purpose = Inputs.parameters(query).get("for");
@@ -38,6 +41,10 @@ final class FoundingRoutes {
       throw Refusal.badRequest("the parameter 'for' takes only 'restore'");
     }
     return founding.init(purpose != null).thenApply(FoundingRoutes::responseTo);
+  }
+
+  private static Map<String, String> withTime(String cluster) {
+    return new TreeMap<>(Map.of("cluster", cluster, "time", Instant.now().toString()));
   }
 
   private static EncodedResponse responseTo(InitOutcome outcome) {

@@ -71,7 +71,7 @@ public final class ExportCommand implements Callable<Integer> {
         throw new BackupException("--type takes the name of a type");
       }
       Selection wanted = Selection.ofType(Optional.ofNullable(type)).withRegistry();
-      if (!when.isGiven() && BackupReader.isIn(place)) {
+      if (!when.meansArchiveIn(place)) {
         write(StateTable.of(new BackupReader(place), wanted, scratch), Optional.empty());
       } else {
         Archive archive = when.archiveIn(place, Optional.empty());

@@ -1,0 +1,129 @@
+package io.tenure.system.backup;
+
+import static io.tenure.system.Quillroom.add;
+import static io.tenure.system.Quillroom.totalOf;
+import static io.tenure.system.backup.Commands.urlOf;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.system.Clusters;
+import io.tenure.testkit.Cluster;
+import io.tenure.testkit.Keys;
+import io.tenure.testkit.Name;
+import io.tenure.testkit.Program;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+
+/** A copy is filled from a live cluster's archive, and then both go their own ways. */
+@Order(3)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class DivergedCopyTest {
+  private final Path work = Clusters.emptyFolder("diverged-commands");
+  private final Commands tenure = new Commands(work, List.of());
+  @AutoClose private final Cluster live = Clusters.start("diverged-live");
+  @AutoClose private final Cluster copy = Clusters.start("diverged-copy", "--await-restore");
+  private final Path archive = live.folder().resolve("archive");
+  private final Name secret = new Name("counter", "secret");
+
+  @Test
+  @Order(1)
+  void theLatestMomentIsRestoredTwice_theSecondRunMeansTheFirstsMoment() {
+    addTo(secret, live);
+    tenure.succeed("restore", archive, "--verify-only", "--at=" + Instant.now());
+    tenure.succeed("restore", archive, "--at=latest", "--hold", urlOf(copy));
+    addTo(secret, live);
+
+    assertThat(tenure.succeed("restore", archive, "--at=latest", "--hold", urlOf(copy)))
+        .contains("Nothing was changed");
+    assertThat(totalOf(secret, copy.edge("a"))).isOne();
+  }
+
+  @Test
+  @Order(2)
+  void bothHaveErasedANameOnce_theOthersStateDoesNotBringItBack() {
+    tenure.succeed("erase", "counter/secret", "--url=" + live.edge("a").url());
+    addTo(secret, live);
+    String at = "--at=" + Instant.now();
+    tenure.succeed("erase", "counter/secret", "--url=" + copy.edge("a").url());
+
+    assertThat(
+            tenure.fail(
+                "restore", archive, at, "--object=counter/secret", "--forget-keys", urlOf(copy)))
+        .contains("has been erased here");
+    assertThat(totalOf(secret, copy.edge("a"))).isZero();
+  }
+
+  @Test
+  @Order(3)
+  void theCopyLacksAnObjectsJurisdiction_itDoesNotTakeTheObject() {
+    String url = "--url=" + live.edge("a").url();
+    tenure.succeed("jurisdiction", "add", "eu", "--regions=a,b,c", "--prefix=eu/", url);
+    var inside = new Name("counter", "eu/one");
+    addTo(inside, live);
+
+    assertThat(
+            tenure.fail(
+                "restore",
+                archive,
+                "--place-of=eu=" + live.folder().resolve("archive-of/eu"),
+                "--at=" + Instant.now(),
+                "--object=counter/eu/one",
+                "--forget-keys",
+                urlOf(copy)))
+        .contains("First declare it in this cluster");
+    assertThat(totalOf(inside, copy.edge("a"))).isZero();
+  }
+
+  /** The command waits for a node that never answers, so its temporary files stay for a while. */
+  @Test
+  @Order(4)
+  void aMomentIsRebuilt_noFileOnTheOperatorsMachineHasAJurisdictionsObject_expectedToFail()
+      throws IOException {
+    Path temporary = Files.createDirectory(work.resolve("tmp"));
+    var operator = new Commands(work, List.of("JDK_JAVA_OPTIONS=-Djava.io.tmpdir=" + temporary));
+    try (var node = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Program restore =
+            operator.start(
+                "restore",
+                archive,
+                "--place-of=eu=" + live.folder().resolve("archive-of/eu"),
+                "--at=" + Instant.now(),
+                "--patience=1h",
+                "--url=http://127.0.0.1:" + node.getLocalPort())) {
+      node.setSoTimeout((int) Duration.ofMinutes(5).toMillis());
+      try (Socket _ = node.accept();
+          Stream<Path> files = Files.walk(temporary)) {
+        assertThat(files.filter(it -> it.toString().endsWith(".gz")).map(DivergedCopyTest::unpack))
+            .as("today's wrong outcome; %s", restore.output())
+            .anyMatch(it -> it.contains("counter/eu/one"));
+      }
+    }
+  }
+
+  private static String unpack(Path file) {
+    try (var in = new GZIPInputStream(Files.newInputStream(file))) {
+      return new String(in.readAllBytes(), ISO_8859_1);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void addTo(Name counter, Cluster cluster) {
+    cluster.edge("a").insist(add(counter, 1).withKey(Keys.timed())).value();
+  }
+}
