@@ -7,11 +7,10 @@ import java.util.concurrent.ScheduledExecutorService;
 /** An object of a class that {@linkplain io.tenure.api.KeepsInstance keeps its instance}. */
 final class KeptJavaObject extends JavaObject {
   private final TurnScheduler scheduler;
-  private volatile boolean isLost;
 
   KeptJavaObject(UserType type, String object) {
     super(type, object);
-    this.scheduler = new TurnScheduler(this, type.environment().clock());
+    this.scheduler = new TurnScheduler(this, type.environment().elapsedNanos());
   }
 
   /** What a {@link ObjectType#TIMER} turn runs, in place of a method of the user's class. */
@@ -30,13 +29,12 @@ final class KeptJavaObject extends JavaObject {
 
   @Override
   public Outcome run(String methodName, Arguments arguments, TurnState turnState) {
-    var _ = takeChangeOfTimers();
-    return super.run(methodName, arguments, turnState);
-  }
-
-  @Override
-  protected boolean takeChangeOfTimers() {
-    return scheduler.takeChange();
+    scheduler.timers.beginTurn(methodName, arguments, type().method(methodName).readOnly());
+    Outcome outcome = super.run(methodName, arguments, turnState);
+    if (outcome instanceof Outcome.Returned) {
+      scheduler.timers.endTurn();
+    }
+    return outcome;
   }
 
   @Override
@@ -45,19 +43,13 @@ final class KeptJavaObject extends JavaObject {
   }
 
   @Override
-  void forgetTarget() {
-    super.forgetTarget();
-    isLost = true;
+  public long nextTimerNanos() {
+    return scheduler.timers.nextNanos();
   }
 
   @Override
-  public boolean isLost() {
-    return isLost;
-  }
-
-  @Override
-  public long nextTimerMillis() {
-    return scheduler.nextMillis();
+  public long timerClockNanos() {
+    return scheduler.timers.nowNanos();
   }
 
   @Override

@@ -23,7 +23,6 @@ public final class RoomInstance implements ObjectType.Instance {
   private final RoomDocument.Factory documents;
   private final RoomDocument document;
   private long generation;
-  private boolean hasRunOwnCode;
   private boolean isInEditHook;
 
   /** Null unless an editor's call waits for {@code onClientCall}. */
@@ -45,7 +44,6 @@ public final class RoomInstance implements ObjectType.Instance {
 
   @Override
   public Outcome run(String method, Arguments arguments, TurnState state) {
-    hasRunOwnCode = false;
     isInEditHook = false;
     if (!YjsCalls.includes(method)) {
       return runOwnCode(method, arguments, state);
@@ -65,6 +63,9 @@ public final class RoomInstance implements ObjectType.Instance {
     } else if (mustWait) {
       isInEditHook = false;
       waitingEdit = it -> document.serve(call, arguments, it, /* takesNews= */ true).outcome();
+    } else {
+      // The instance is about to see an edit that its refusal would roll back.
+      state.noteChange();
     }
     var ofEditor =
         new Arguments(
@@ -99,7 +100,6 @@ public final class RoomInstance implements ObjectType.Instance {
   }
 
   private Outcome runOwnCode(String method, Arguments arguments, TurnState state) {
-    hasRunOwnCode = true;
     generation = state.generation();
     return ScopedValue.where(RUNNING, this).call(() -> own.run(method, arguments, state));
   }
@@ -172,17 +172,17 @@ public final class RoomInstance implements ObjectType.Instance {
   }
 
   @Override
-  public boolean outlives(Outcome failure) {
-    return !hasRunOwnCode || own.outlives(failure);
-  }
-
-  @Override
   public boolean isLost() {
     return own.isLost();
   }
 
   @Override
-  public long nextTimerMillis() {
-    return own.nextTimerMillis();
+  public long nextTimerNanos() {
+    return own.nextTimerNanos();
+  }
+
+  @Override
+  public long timerClockNanos() {
+    return own.timerClockNanos();
   }
 }

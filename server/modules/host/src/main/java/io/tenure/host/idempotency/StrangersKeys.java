@@ -1,9 +1,14 @@
 package io.tenure.host.idempotency;
 
+import io.tenure.host.reply.Replies;
+import io.tenure.host.turn.Turn;
+import io.tenure.payload.WebAnswer;
 import io.tenure.payload.WebCalls;
 import io.tenure.wire.Call;
+import io.tenure.wire.CallerKeys;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
+import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 
 /**
@@ -13,9 +18,17 @@ import io.tenure.wire.Status;
  *
  * <p>So a request that changes nothing leaves its key free. Its record answers only exact copies,
  * which must not succeed after their sender has been refused. A request that changes something uses
- * up its key, and the handler judges each repeat whose headers differ.
+ * up its key, and no repeat runs. One with other headers may be a stranger's, and learns only that
+ * the first has succeeded.
+ *
+ * <p>A kept instance's fields count too, unless it answers with 400 or above. They are compared,
+ * since a success alone shows nothing: a handler may answer a forgery with 200.
  */
 public final class StrangersKeys {
+  private static final String WITHHELD =
+      "a request with this idempotency key was applied, and its response is shown only to a"
+          + " repeat with the same headers, unless the key is a UUIDv7";
+
   private StrangersKeys() {}
 
   /**
@@ -28,24 +41,63 @@ public final class StrangersKeys {
   }
 
   /** What is stored in place of the ordinary record of such a call. */
-  public static KeyRecord recordOf(Call call, KeyRecord ordinary, boolean hasChanges) {
+  public static KeyRecord recordOf(Call call, KeyRecord ordinary, Turn turn) {
     if (Keys.leavesKeyFree(ordinary.getStatus())) {
       return ordinary;
     }
     KeyRecord.Builder record =
         ordinary.toBuilder()
             .setHeadersFingerprint(WebCalls.fingerprintOfHeaders(call.getArguments()));
-    boolean hasApplied = ordinary.getStatus() == Status.OK && hasChanges;
-    if (!hasApplied && !ordinary.getMayHaveChangedOthers()) {
+    if (!hasApplied(ordinary, turn) && !ordinary.getMayHaveChangedOthers()) {
       record.setAnsweredStatus(ordinary.getStatus()).setStatus(Status.BAD_REQUEST);
     }
     return record.build();
+  }
+
+  /** Whether the turn with this outcome has changed anything. */
+  public static boolean hasApplied(KeyRecord outcome, Turn turn) {
+    return outcome.getStatus() == Status.OK
+        && (turn.hasChanged()
+            || (turn.hasChangedFields()
+                && WebCalls.answerIn(outcome.getValue())
+                    .filter(answer -> answer.getStatus() < 400)
+                    .isPresent()));
   }
 
   /** Whether the record was made for this call, with these very headers. */
   static boolean isOfCopy(KeyRecord first, Call call) {
     return first.getFingerprint() == Fingerprints.of(call)
         && first.getHeadersFingerprint() == WebCalls.fingerprintOfHeaders(call.getArguments());
+  }
+
+  /** A fingerprint of all that a handler can judge a sender by. It is never 0. */
+  static long senderOf(Call call) {
+    return WebCalls.fingerprintOfAll(call.getArguments()) | 1;
+  }
+
+  /** Whether the request is known to be a copy of the attempt that has left its turn half done. */
+  public static boolean isOfFirstSender(KeyedRequest request) {
+    return request.earlierAttempt().getSenderFingerprint() == senderOf(request.call);
+  }
+
+  /**
+   * The key from which the request's ids follow, so that a stranger who is refused does not learn
+   * those of the key's real sender. Null if they follow from its own key.
+   */
+  public static String keyOfSender(KeyedRequest request) {
+    long sender = request.senderFingerprint();
+    return sender == 0
+        ? null
+        : CallerKeys.scoped(Long.toHexString(sender), UsualSpelling.keysOf(request).getKey());
+  }
+
+  /** What a repeat is told that {@linkplain #mayHaveAnotherSender may have another sender}. */
+  public static Reply.Builder answerToAnotherSender(KeyRecord first) {
+    return WebCalls.answerIn(first.getValue())
+        .filter(answer -> first.getStatus() == Status.OK && answer.getStatus() / 100 == 2)
+        .map(answer -> WebAnswer.newBuilder().setStatus(answer.getStatus()).build())
+        .map(bare -> Replies.ok().setValue(bare.toByteString()))
+        .orElseGet(() -> Replies.error(Status.KEY_EXPIRED, WITHHELD));
   }
 
   /** Whether the call repeats the one that has this record, but may come from somebody else. */

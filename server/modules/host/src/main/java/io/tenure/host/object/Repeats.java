@@ -56,8 +56,7 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
           : new OldKeyCheck(this, keys.oldKeys()).answerTo(request);
     }
     if (StrangersKeys.mayHaveAnotherSender(first, request.call)) {
-      request.releaseLookupPermit();
-      return SenderCheck.begin(request, first);
+      return Start.answer(StrangersKeys.answerToAnotherSender(first));
     }
     KeptAnswers.addIfMissing(turn, request.call, first);
     return new Start.Answer(
@@ -210,6 +209,26 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
 
   /** Asks each shard that may have the result of a key with this time. */
   void ask(
+      Question.Builder question,
+      long keyMillis,
+      BooleanSupplier isWanted,
+      Consumer<FoundKey> then) {
+    Question asked = question.build();
+    askOnce(
+        question,
+        keyMillis,
+        isWanted,
+        found -> {
+          if (found.getIsWithdrawn() && keys.hasEarlierHomes()) {
+            // The result may have been handed on since its new shard answered. It is there by now.
+            askOnce(asked.toBuilder(), keyMillis, isWanted, then);
+          } else {
+            then.accept(found);
+          }
+        });
+  }
+
+  private void askOnce(
       Question.Builder question,
       long keyMillis,
       BooleanSupplier isWanted,
