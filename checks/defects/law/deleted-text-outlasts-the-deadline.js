@@ -6,7 +6,7 @@ const { command, urlOf } = require('../lib/backups');
 const { fillDossiers, marksOf } = require('../lib/dossiers');
 const { search, listed } = require('../lib/search');
 
-const WINDOW_S = 10, DEADLINE_S = 30, MARKS = marksOf('(FORGOTTEN|DELETED)(?!-closereason|-deadletter|(?<=FORGOTTEN)-yjs)');
+const WINDOW_S = 10, DEADLINE_S = 30, MARKS = marksOf('(FORGOTTEN|DELETED)(?!-closereason|-deadletter)');
 
 check(async () => {
   const flags = ['--partitions=1', '--warm-up=false', `--key-window=${WINDOW_S}s`, `--erase-within=${DEADLINE_S}s`];

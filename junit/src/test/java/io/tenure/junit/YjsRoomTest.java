@@ -12,6 +12,7 @@ import io.tenure.api.Effect;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.Rejected;
 import io.tenure.api.YjsRoom;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -166,6 +167,22 @@ class YjsRoomTest {
         .hasMessageContaining("was deleted");
     page.sendYjsUpdate(page.connect(), typing(2, "fresh"));
     assertThat(page.call(Page::bytes)).contains("fresh").doesNotContain("secret");
+  }
+
+  @Test
+  void anEditorDeletesText_theRoomErasesItOnceItIsQuiet() {
+    var page = tenure.object(Page.class, "x");
+    String socket = page.connect();
+    page.sendYjsUpdate(socket, typing(1, "secret"));
+    page.sendYjsUpdate(socket, typing(2, "public"));
+
+    page.sendYjsUpdate(socket, "\0\1\1\1\0\6".getBytes(ISO_8859_1));
+    tenure.advance(Duration.ofSeconds(4));
+    assertThat(page.events(byte[].class)).hasSize(3);
+    tenure.advance(Duration.ofSeconds(2));
+
+    assertThat(page.events(byte[].class)).isEmpty();
+    assertThat(page.call(Page::bytes)).contains("public").doesNotContain("secret");
   }
 
   @Test

@@ -49,6 +49,7 @@ final class RecordedMigrations {
         offer.getRunningMigrationsList().stream()
             .filter(it -> !types.contains(it.getType()))
             .toList());
+    requireUnchanged(offer.getMigrationsList(), offer);
     for (SqlMigration migration : offer.getMigrationsList()) {
       if (!migration.getUnknownName().isEmpty() && !includes(migration)) {
         throw new CodeRefused(
@@ -59,7 +60,8 @@ final class RecordedMigrations {
                     migration.getVersion(), migration.getType(), migration.getUnknownName()));
       }
     }
-    admit(offer.getMigrationsList(), offer);
+    add(offer.getMigrationsList());
+    save();
   }
 
   /**
@@ -68,15 +70,16 @@ final class RecordedMigrations {
    * than the record, so its quotes are left to the databases' own check.
    */
   void admitStart(ShapeOffer offer) {
-    if (offer.getIsDeployed()) {
-      add(offer.getMigrationsList());
-      save();
-    } else {
-      admit(offer.getMigrationsList().stream().filter(it -> !includes(it)).toList(), offer);
+    if (!offer.getIsDeployed()) {
+      requireUnchanged(
+          offer.getMigrationsList().stream().filter(it -> !includes(it)).toList(), offer);
     }
+    add(offer.getMigrationsList());
+    save();
   }
 
-  private void admit(List<SqlMigration> offered, ShapeOffer offer) {
+  /** Drops the differing scripts that no database can have had. */
+  private void requireUnchanged(List<SqlMigration> offered, ShapeOffer offer) {
     Map<String, List<SqlMigration>> byLabel =
         recorded.stream().collect(groupingBy(RecordedMigrations::labelOf));
     for (SqlMigration migration : offered) {
@@ -89,8 +92,6 @@ final class RecordedMigrations {
         recorded.remove(earlier);
       }
     }
-    add(offered);
-    save();
   }
 
   /** A replacement stands for whichever script it withdraws, but not for another replacement. */

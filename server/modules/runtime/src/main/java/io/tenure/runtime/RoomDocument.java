@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.api.Rejected;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.ServiceLoader;
 
@@ -25,6 +26,12 @@ public interface RoomDocument {
 
     /** The object is "type/name". */
     RoomDocument open(String object, boolean hasEditHook);
+
+    /**
+     * One turn of erasing deleted content, also for the built-in type. Empty if the state has no
+     * document that has ever had any.
+     */
+    Optional<Outcome> sweep(TurnState state, long nowMillis);
 
     /** See {@link ObjectType#rowsLeftByDeletion}. */
     Map<ByteString, ByteString> rowsLeftByDeletion(TurnState state);

@@ -30,7 +30,7 @@ final class TurnScheduler extends AbstractExecutorService implements ScheduledEx
     this.timers = new Timers<>(elapsedNanos, object::noteChangeOfTimers);
   }
 
-  private final class Task<V> extends FutureTask<V> implements RunnableScheduledFuture<V> {
+  final class Task<V> extends FutureTask<V> implements RunnableScheduledFuture<V> {
     /** It is 0 unless the task is repeated. */
     private final long periodNanos;
 

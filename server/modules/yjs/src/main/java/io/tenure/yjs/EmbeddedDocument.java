@@ -13,6 +13,7 @@ import io.tenure.runtime.Violation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -30,7 +31,15 @@ public final class EmbeddedDocument implements RoomDocument {
             .type(Application.typeName(EmbeddedYjs.class))
             .orElseThrow();
 
+    private final ObjectType sweeper =
+        Application.of(SweptYjs.class).type(Application.typeName(SweptYjs.class)).orElseThrow();
+
     public Provider() {}
+
+    @Override
+    public Optional<Outcome> sweep(TurnState state, long nowMillis) {
+      return SweptYjs.run(sweeper, state, nowMillis);
+    }
 
     @Override
     public RoomDocument open(String object, boolean hasEditHook) {

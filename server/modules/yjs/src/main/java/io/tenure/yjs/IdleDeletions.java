@@ -88,9 +88,8 @@ final class IdleDeletions {
     Set<String> differing = new HashSet<>();
     for (Piece piece = text.first; piece != null; piece = piece.next) {
       layout.step();
-      if (!showsInItsType(piece, piece.start, piece.end)) {
-        continue;
-      } else if (isMark(piece)) {
+      boolean shows = showsInItsType(piece, piece.start, piece.end);
+      if (shows && isMark(piece)) {
         var mark = new Decoder(((Content.Single) piece.struct.content()).encoded());
         String key = mark.string();
         before.put(key, mark.string());
@@ -99,7 +98,7 @@ final class IdleDeletions {
         }
         boolean isSame = before.get(key).equals(after.getOrDefault(key, NO_FORMAT));
         var _ = isSame ? differing.remove(key) : differing.add(key);
-      } else if (!differing.isEmpty()) {
+      } else if (shows && !differing.isEmpty()) {
         return false;
       }
     }

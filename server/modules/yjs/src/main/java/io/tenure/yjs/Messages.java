@@ -70,6 +70,10 @@ public final class Messages {
     return new Decoder(update).number() > 0;
   }
 
+  static boolean deletesAnything(ByteString update) {
+    return new Decoder(UpdateReader.readStructs(update, _ -> {})).number() > 0;
+  }
+
   /**
    * The event that stands for a large update: it is in the chunks from this one on. It is an empty
    * update with the number after it. No client can forge one, since what is empty is never emitted.

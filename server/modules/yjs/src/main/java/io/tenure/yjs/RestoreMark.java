@@ -53,7 +53,7 @@ record RestoreMark(long event) {
                     && it.start() < document.clockOf(it.id().client()));
     return repeats
         && !UpdateReader.hasStruct(update, it -> it.id().client() == author())
-        && new Decoder(UpdateReader.readStructs(update, _ -> {})).number() > 0;
+        && Messages.deletesAnything(update);
   }
 
   boolean isIn(byte[] stateVector) {

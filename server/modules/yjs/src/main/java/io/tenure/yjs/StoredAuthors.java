@@ -22,7 +22,7 @@ final class StoredAuthors {
   /** May throw {@link TurnState.NotLoaded}. */
   static Set<Long> in(TurnState state, String fieldPrefix) {
     Set<Long> authors = new TreeSet<>();
-    ByteString outline = state.get(ByteString.copyFromUtf8("\1" + fieldPrefix + "outline"));
+    ByteString outline = state.get(keyOfCell(fieldPrefix + "outline"));
     String updates = fieldPrefix + "updates";
     ByteString from = ByteString.copyFromUtf8("@" + (char) updates.length() + updates);
     // The keys of that map are hexadecimal numbers.
@@ -34,6 +34,10 @@ final class StoredAuthors {
       addAuthorsOf(outline, authors);
     }
     return authors;
+  }
+
+  static ByteString keyOfCell(String name) {
+    return ByteString.copyFromUtf8("\1" + name);
   }
 
   private static void addAuthorsOf(ByteString row, Set<Long> authors) {

@@ -6,6 +6,7 @@ import io.tenure.api.DurableMap;
 import io.tenure.api.DurableObject;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.Rejected;
+import io.tenure.runtime.alarms.AlarmTable;
 import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.Collection;
@@ -36,7 +37,7 @@ import java.util.function.Supplier;
  * <p>An update that is too large for one turn is staged in parts, which nobody can read, and then
  * joins the document in one turn. So between turns the document holds only whole updates.
  */
-public sealed class Yjs extends DurableObject permits EmbeddedYjs {
+public sealed class Yjs extends DurableObject permits EmbeddedYjs, SweptYjs {
   /**
    * A part of what a client lacks. It must not reach one without the others: see {@link
    * JoinedPages}.
@@ -94,6 +95,8 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs {
   private final DurableMap<String> stagedKeys = map(fieldName("chunks-elsewhere"), String.class);
   final DurableMap<byte[]> updates = map(fieldName("updates"), byte[].class);
   final Cell<Tally> tally = cell(fieldName("tally"), new Tally(0, 0, 0));
+
+  final Cell<Erasure> erasure = cell(fieldName(Erasure.FIELD), Erasure.IDLE);
 
   /** The room's last event before this document's first. Events are numbered across deletions. */
   private final Cell<Long> beganAfter = cell(fieldName("began-after"), 0L);
@@ -295,6 +298,9 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs {
     }
     tally.set(new Tally(before.updates, before.updateBytes, next));
     announce(Messages.notice(before.nextChunk));
+    if (update.hasDeletionsInChunks() || Messages.deletesAnything(update.outline())) {
+      wantErasure();
+    }
   }
 
   /**
@@ -485,6 +491,35 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs {
     updates.put(keyOf(tally.get().updates), update);
     countWritten(1, update.length);
     announce(update);
+    if (Messages.deletesAnything(ByteString.copyFrom(update))) {
+      wantErasure();
+    }
+  }
+
+  /** See {@link SweptYjs}. The alarm rings at once, since only its turn has the host's clock. */
+  private void wantErasure() {
+    Erasure before = erasure.get();
+    if (!before.isWanted()) {
+      erasure.set(Erasure.inPassUpTo(before.endChunk(), /* isWantedAgain= */ true));
+    }
+    if (YjsType.STATE.isBound()) {
+      AlarmTable alarms = AlarmTable.readFrom(YjsType.STATE.get());
+      if (alarms.find(AlarmTable.SWEEP).isEmpty()) {
+        alarms.ensureSweepBy(0, YjsType.STATE.get());
+      }
+    }
+  }
+
+  final void compactNow() {
+    tally.set(compact(tally.get().nextChunk));
+  }
+
+  /** The next number if there is no chunk. */
+  final long oldestChunk() {
+    SequencedMap<String, byte[]> first = chunks.first(1);
+    return first.isEmpty()
+        ? tally.get().nextChunk
+        : HexFormat.fromHexDigitsToLong(first.firstEntry().getKey());
   }
 
   /** What rests on the mark must find it after the next restore too, or in a copy of the room. */
@@ -507,6 +542,10 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs {
   private Tally compact(long firstNewChunk) {
     SequencedMap<String, byte[]> recent = updates.all();
     MergedUpdates merged = takeOldestChunks();
+    if (merged.deletionCount() > 0) {
+      // What these delete may be in chunks that a pass has cleaned already.
+      wantErasure();
+    }
     addLatest(recent.values(), merged);
     MergedUpdates known = outlineWith(List.of());
     known.addOutlineOf(merged);

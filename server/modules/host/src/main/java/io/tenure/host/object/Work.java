@@ -23,6 +23,7 @@ import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.SqlEngine;
+import io.tenure.runtime.Sweeps;
 import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.wire.Call;
 import io.tenure.wire.EraseRequest;
@@ -421,7 +422,7 @@ public sealed interface Work {
         return Work.super.code(request, activation, turn);
       }
       long nowMillis = activation.wallMillis();
-      return () -> SqlEngine.INSTALLED.orElseThrow().sweep(turn, nowMillis);
+      return () -> Sweeps.run(turn, nowMillis);
     }
 
     private boolean isSweep() {

@@ -39,7 +39,10 @@ public final class AlarmTable {
 
   private static final int MAX_NAME_CHARS = 255;
 
-  /** Tenure's own alarm, which erases deleted SQL data. No object's code can set so long a name. */
+  /**
+   * Tenure's own alarm, which erases deleted SQL data and Yjs text. No object's code can set so
+   * long a name.
+   */
   public static final String SWEEP =
       ("%-" + (MAX_NAME_CHARS + 1) + "s").formatted("(erasing SQL data)");
 
@@ -181,6 +184,13 @@ public final class AlarmTable {
 
   public AlarmTable withSweepAt(long millis) {
     return with(new Entry(Math.max(millis, 1), millis, 0, SWEEP, ""));
+  }
+
+  /** Leaves that alarm alone if it is set for no later. Each who needs it sets it again. */
+  public void ensureSweepBy(long millis, TurnState state) {
+    if (find(SWEEP).filter(it -> it.setForMillis <= millis).isEmpty()) {
+      withSweepAt(millis).writeTo(state);
+    }
   }
 
   public AlarmTable with(String name, Instant time) {

@@ -38,9 +38,7 @@ record PagesToSweep(ByteString key, BitSet offsets) {
 
   /** The alarm commits with the pages, so the sweep outlasts any failure of their host. */
   static void setAlarm(AlarmTable alarms, InstantSource clock, TurnState state) {
-    if (alarms.find(AlarmTable.SWEEP).isEmpty()) {
-      alarms.withSweepAt(clock.millis()).writeTo(state);
-    }
+    alarms.ensureSweepBy(clock.millis(), state);
   }
 
   static Optional<PagesToSweep> firstIn(TurnState state) {
