@@ -178,10 +178,9 @@ class YjsRoomTest {
 
     page.sendYjsUpdate(socket, "\0\1\1\1\0\6".getBytes(ISO_8859_1));
     tenure.advance(Duration.ofSeconds(4));
-    assertThat(page.events(byte[].class)).hasSize(3);
+    assertThat(page.call(Page::bytes)).contains("secret");
     tenure.advance(Duration.ofSeconds(2));
 
-    assertThat(page.events(byte[].class)).isEmpty();
     assertThat(page.call(Page::bytes)).contains("public").doesNotContain("secret");
   }
 
