@@ -216,6 +216,22 @@ class ArchiverTest {
     }
   }
 
+  /** Expected to fail: see journal/bugs/unshared-folder-goes-unnoticed.md. */
+  @Test
+  void allStoresAreLostJustAfterAWrite_theLatestMomentHasIt_expectedToFail(@TempDir Path place)
+      throws Exception {
+    try (var shard = new ArchivedShard(place, AMPLE_BYTES)) {
+      Store store = shard.stores.getFirst();
+      shard.elect(store);
+      shard.awaitDelivery();
+      store.storage.fault = (_, _, _) -> {};
+
+      long time = shard.write("t/ann", "<confirmed>").getTime();
+
+      assertThat(shard.archive.end()).isLessThan(time);
+    }
+  }
+
   @Test
   void thePlaceRefusesEveryDelete_changesAreStillDelivered(@TempDir Path place) throws Exception {
     try (var shard = new ArchivedShard(place, AMPLE_BYTES)) {

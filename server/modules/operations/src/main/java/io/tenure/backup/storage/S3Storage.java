@@ -38,7 +38,7 @@ import software.amazon.awssdk.utils.Md5Utils;
 
 /** A backup under a prefix in a bucket. The SDK finds the credentials. */
 public final class S3Storage implements BackupStorage {
-  private static final Set<Integer> REFUSALS = Set.of(400, 403, 405);
+  private static final Set<Integer> REFUSALS = Set.of(400, 403, 404, 405);
   private static final int NOT_FOUND = 404;
   private static final int PRECONDITION_FAILED = 412;
   private static final int NOT_IMPLEMENTED = 501;
@@ -357,12 +357,15 @@ public final class S3Storage implements BackupStorage {
     }
   }
 
-  /** A bucket that has never kept versions needs neither this listing nor the right to it. */
+  /**
+   * A bucket that has never kept versions needs no right to this listing. A store that lacks it
+   * offers no earlier versions, even if it names each file's.
+   */
   private ListObjectVersionsResponse listVersions(ListObjectVersionsRequest request) {
     try {
       return client.listObjectVersions(request);
     } catch (S3Exception e) {
-      if (namesVersions || !(isNotImplemented(e) || REFUSALS.contains(e.statusCode()))) {
+      if (!isNotImplemented(e) && (namesVersions || !REFUSALS.contains(e.statusCode()))) {
         throw e;
       }
       return ListObjectVersionsResponse.builder().build();

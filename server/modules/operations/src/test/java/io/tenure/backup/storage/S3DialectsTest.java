@@ -107,6 +107,9 @@ class S3DialectsTest {
     storage.write("file", new byte[0]);
     assertThatThrownBy(() -> storage.deleteEarlierVersions(""))
         .hasMessageContaining("the versions that bucket bucket keeps");
+
+    store = _ -> refusal(501, "NotImplemented");
+    storage.deleteEarlierVersions("");
   }
 
   private static String version(String key, String id, boolean isLatest) {

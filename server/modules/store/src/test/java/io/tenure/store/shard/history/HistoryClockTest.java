@@ -85,6 +85,13 @@ class HistoryClockTest {
     assertThat(clock.stamp().getTime()).isEqualTo(NOW);
   }
 
+  /** Expected to fail: nothing tells a wrong majority from a right one. See docs/history.md. */
+  @Test
+  void bothPeersAreAnHourAhead_changesHaveTheTrueTime_expectedToFail() {
+    clock.compareWith(List.of(NOW_MILLIS + HOUR_MILLIS, NOW_MILLIS + HOUR_MILLIS), NOW);
+    assertThat(clock.stamp().getTime()).isEqualTo(NOW + HOUR);
+  }
+
   @Test
   void twoClocksDisagreeAndTheThirdIsDown_theOneThatTheShardHasFollowedCounts() {
     clock.compareWith(List.of(NOW_MILLIS + HOUR_MILLIS), NOW);
