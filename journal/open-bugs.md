@@ -12,8 +12,27 @@ The [assumptions](../docs/guarantees.md#assumptions) name the faults that no nod
 
 | What you would see | What to do | Test |
 |---|---|---|
-| Every voter that had a group's last writes loses them, and a learner or a newcomer has a copy. `vouch` [goes on without it](bugs/vouch-passes-over-a-learner.md#what-cannot-be-fixed) if you name that silent store in `--give-up`, or if you vouch for an old disk and nobody knows those writes to be committed | Start every store that `vouch` lists. Restore a voter's disk if you can | `RestartGateTest` demands the names, and that a true word ends the wait |
+| Every voter that had a group's last writes loses them, and a silent learner or newcomer has a copy. `vouch` [goes on without it](bugs/vouch-passes-over-a-learner.md#what-cannot-be-fixed) if you name that store in `--give-up` | Start every store that `vouch` lists. Restore a voter's disk if you can | `RestartGateTest` demands the names, and that a true word ends the wait |
+| A log that d105f5d5 cut at a term's end, or whose last record of a term was wiped out under 0.3.0, [is not lent](bugs/bad-entry-before-a-new-term-hides-the-rest.md), and `vouch` loses it | Restore a disk or a backup | `LastCopyTest` |
+| After a `vouch` on both sides, the loser keeps no copy if it is retired before it meets the other leader, or has cut its log beyond its own `vouch` | Vouch on one side only | `FalseVouchTest` shows the first |
 | The table files of two replicas are damaged, and both have cut their logs beyond where the third ends. [No sound copy has those writes](bugs/damaged-tables-discard-sound-logs.md), and the shard waits for `vouch`, which loses them | Restore one of the disks, or a backup | `DerivedDataTest` demands the wait |
+
+These give a wrong answer, or keep data that should be gone:
+
+| What you would see | What to do | Test |
+|---|---|---|
+| A restored Yjs room [takes the deletions](bugs/earlier-yjs-copy-deletes-restored-text.md) of an earlier copy that is loaded after `sync`. They are the same bytes as a user's deletion | Load copies before connecting | `EarlierCopyTest` |
+| A kept instance's fields cannot be compared, and its handler answers a forgery with a status below 400. [The forgery uses up that key](kept-instances-and-keys.md) | Refuse with 400 or above | `KeptInstanceModelTest` |
+| A salvage [takes users' data for a record](bugs/search-takes-users-data-for-a-record.md) if the start of the last one is wiped out | Empty that disk | `RecordSearchTest` |
+| A TypeScript message gets no default for a member that has `?` and takes null | Check for `undefined` | `arguments.test.ts` |
+| `restore --object` does not compare the backup's shapes with the code. `dev` can misread what is first written during a deploy. Code that drops a migration and has exactly the former type passes for a rollback. Calls between objects have no recorded shape | Run `check-values` | None |
+| A majority of wrong clocks misdates the history | Keep clocks right | `HistoryClockTest` |
+| Stores that are killed leave their last 2 s out of the archive | Take a backup | `ArchiverTest` |
+| By reading, a feed without `--after` skips if its node's clock is fast | Begin with an export's cursor | None |
+| FTS5 keeps the words of deleted rows until `optimize` | Run that | `SqlErasureTest` |
+| A callee's kept answer [can outlast `--erase-within`](bugs/kept-answers-are-never-released.md) if a half-done callee is given up, or its caller's host dies | `erase` the callee | `SpentAnswersTest` shows the first |
+| `restore` and `export` unpack a jurisdiction's objects on the operator's machine | Run them within it | `DivergedCopyTest` |
+| By reading, `erase` does not know of a second copy from 0.3.0 that no host has ever tried to run | Call the object once | None |
 
 ## Crashes and security
 
@@ -24,9 +43,8 @@ The [assumptions](../docs/guarantees.md#assumptions) name the faults that no nod
 | A leak of memory in many small steps ends a host, and nothing is held back | Keep stores on nodes of their own | `QuarantineTest` |
 | An effect ends its host, and [others that were running are held back with it](holding-back.md#what-is-open) | They go on by themselves | `RunningCodeTest` |
 | Object code that keeps all file descriptors makes other code on its host fail | Restart the node | `hosts/leaked-descriptors-are-never-freed` |
-| Whoever has read the secret behind `randomId()` from 0.3.0 still knows it after the upgrade | Do not rely on such ids as secrets | `CoordinatorTest` |
-| In a cluster that 0.3.0 has restored, the registry's host can pass on a deployment that the same key signed for another cluster | Use one key for each cluster | `CodeFollowerTest` |
-| Somebody knows the key and the body of a request without a token that a public handler has accepted. They can [try other headers](bugs/writing-call-shows-a-stranger-the-first-response.md#the-guess-goes) under that key in turns that are rolled back, which the handler's own count of failures misses | Use secrets that cannot be guessed, or set `--max-rate-per-caller` | None |
+| `onPresence` and `onSocketClose` draw ids from the secret that 0.3.0 exposed | Do not rely on such ids as secrets | `RenewedIdSecretTest` |
+| Thousands of turns wait for large answers of other objects, and [their host runs out of memory](bugs/answers-to-calls-end-the-callers-node.md) | Limit such callers | `limits/answers-to-calls-end-the-callers-node` |
 | On macOS, SQL that is called from very deep recursion can end the JVM | Run hosts on Linux | None |
 | A token that may only read [stores a name's home and lease](bugs/reader-fills-the-stores-disks.md#what-is-open) by opening a socket on an unused name, if the type overrides `onConnect` or `onPresence`. On other types it sees no presence until the name is in use | Limit readers' scopes to names that exist | `ReadersSocketTest` |
 | An object converts a client's large, deep `Json` to a recursive type that has `@JsonTypeInfo`. That [can fill the heap](bugs/nested-variants-exhaust-the-heap.md#what-is-open) and quarantine it, if each name comes last | Declare the parameter with that type, or use a sealed type without the annotation | `NestedArgumentsTest` |
@@ -39,6 +57,12 @@ None of these loses a write or gives a wrong answer.
 
 | What you would see | What to do | Test |
 |---|---|---|
+| Far more clients than a host can serve call a method that calls many objects, and [none succeeds](bugs/overload-of-calling-turns-serves-nobody.md) | Set `--max-rate-per-caller` | `limits/overload-of-calling-turns-serves-nobody` |
+| Tens of thousands of senders to one receiver hold up their hosts | Send to several | `limits/many-senders-to-one-receiver-hold-up-their-hosts` |
+| Reads get slower with each entry that a turn or a queue has removed | Take entries in pages | `limits/turn-that-takes-entries-one-by-one-is-quarantined`, `limits/queue-slows-with-every-entry-that-has-passed` |
+| Kept rooms end each other below their limits, and tldraw's rooms do not survive photos | Give hosts more heap | `connect/kept-rooms-end-each-other-below-their-limits`, `connect/tldraw-room-loops-on-a-pasted-photo`, `connect/tldraw-room-with-ten-photos-never-opens-again` |
+| A restarted host is swamped beside an idle standby | Restart a few nodes at a time | `waits/restarted-host-is-swamped-beside-an-idle-standby`, which shows it only on busy cores |
+| `--repair-after` starts afresh with each leading coordinator | Remove the node yourself | `CoordinatorTest` |
 | A region is lost at peak. Its last objects are back after 7 to 8 s, and [after more than 10 s](../BENCHMARKS.md#this-release) if the survivors' machine also loses a tenth of its cores | Leave [room](../docs/sizing.md) | None. `./tenure bench peak-region-loss` shows it |
 | Sites restart together on a machine that is short of cores. Calls through them [waited 10 to 12 s](gateways.md#a-testers-runs), probably since their code is still cold | Restart sites a few at a time | The check from outside, with `--layout gateways` |
 | A [leading store](slow-leaders.md) that is only somewhat slower than its peers keeps its work. So does such a [host](slow-hosts.md) if it is its region's only one, or only its costly methods are behind | Drain it | None |
@@ -86,7 +110,6 @@ None of these loses a write or gives a wrong answer.
 | After a gateway's fault, a room whose object sends to particular sockets stays on its fallback way until it subscribes again | Nothing: only packets are wasted | None |
 | A burst of raw messages that change nothing, but go to other clients, [costs two commits](raw-sockets.md#what-else-was-considered). A failover or move closes the room's sockets until up to a minute after it | Reconnect | `RawSocketsTest` |
 | Our clients' `fetch` and `request` wait for the whole body of a [streamed response](../docs/http.md#streams) | Read it with a plain HTTP client | None |
-| The SQL rows of a [second copy](../docs/upgrading.md#second-copies) that was set aside cannot be read | Keep the copy until you no longer need it | None |
 | Under heavy contention, a call [times out without any fault](bugs/call-between-busy-objects-times-out.md), behind transactions that wait or start again | Retry under the same key | `BankStormTest` |
 | The TypeScript client takes a handler's [status 407 for `unreachable`](bugs/handlers-407-counts-as-unreachable.md) | Answer 401 or 403 | `calls.test.js` |
 | Migrations that write over 32 MiB to an empty database, or outlast a turn there, [fail every new object](bugs/large-migration-shuts-out-new-objects.md#what-is-open) | Load such data in several turns | `SqlMigrationTest` |
@@ -98,7 +121,6 @@ None of these loses a write or gives a wrong answer.
 | A turn of over 1.5 s makes a transfer start again. Each transfer of 512 MiB [reads its source's whole table](splitting-in-rounds.md#what-is-left), so a shard with tens of GiB of small objects sheds them slowly | Grow before shards are that large | `TransferWaitsTest` |
 | A TypeScript turn that calls `openSockets()` [costs three times](../docs/raw-sockets.md#speed) as much as one that emits | Use `emit` where clients allow that | None |
 | A large direct message or raw broadcast goes to a gateway [once for each lane behind it](gateways.md#a-testers-runs). Beyond 128 MiB in all, that gateway's rooms subscribe again, and their raw sockets close | Emit large data as an event | None |
-| `restore` says that the cluster serves, although its hosts refuse the deployed code for want of its key | Give them [that key](../docs/deploying.md) | None |
 | A streamed response stays open while its effect's `onEffect` keeps throwing | Mend the hook | None |
 | A restore, and a move or backup of very small rows, [run at only 16 to 31 MiB/s](pipelined-transfer.md#what-limits-the-rate) on four or five shared cores | Allow for that time | None |
 | One object's messages need [over 10 s to reach 100,000 others](alarms.md#loads-set-the-pace-of-a-fan-out) | Send from several objects | `OutboxBacklogTest` |

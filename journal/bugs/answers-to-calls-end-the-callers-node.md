@@ -1,0 +1,15 @@
+# Answers to calls end the caller's node
+
+A tester found it. It is open.
+
+## How it shows
+
+2,000 objects each read two documents of 1 MB from another region, by calls. With a heap of 1 GiB their node ran out of memory within 16 s, in two of two runs. When as many clients read the same documents themselves, they get 429 and no node ends. No write was lost.
+
+## Cause
+
+By reading, `Exchange` and `HostLane` take no room for an answer before they send a call. `CallJournal` keeps up to 16 MiB of answers for each waiting turn, and `Activation.account` leaves that out. `HeapMonitor` holds turns up, but the answers keep coming, and only turns could free them.
+
+## Test
+
+`checks/defects/limits/answers-to-calls-end-the-callers-node.js`.
