@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,9 +24,10 @@ import org.slf4j.LoggerFactory;
  * cluster in which every node is cold still serves.
  *
  * <p>The first rounds gain most, and the node is cold only during those. It plays the rest while it
- * has nothing better to do. Real calls warm it as well, so they end the rehearsal, and no round
- * begins while they are kept waiting. A long pause ends it too, since the real calls have then had
- * the cores for long enough, and the rehearsal's edge gives up clients that stay silent.
+ * has nothing better to do. On full cores it plays only those first rounds, and none while its
+ * replicas are starting. Real calls warm it as well, so they end the rehearsal, and no round begins
+ * while they are kept waiting. A long pause ends it too, since real work has then had the cores for
+ * long enough, and the rehearsal's edge gives up clients that stay silent.
  */
 final class WarmUp {
   private static final Logger log = LoggerFactory.getLogger(WarmUp.class);
@@ -54,16 +56,18 @@ final class WarmUp {
 
   private final long startedNanos = System.nanoTime();
   private final Duration longestPause;
+  private final Supplier<CpuLoad> cpuLoad;
   private volatile boolean isCold;
 
   /** A node that is not to warm up is never cold. */
   WarmUp(boolean isWanted) {
-    this(isWanted, LONGEST_PAUSE);
+    this(isWanted, LONGEST_PAUSE, CpuLoad::current);
   }
 
-  WarmUp(boolean isWanted, Duration longestPause) {
+  WarmUp(boolean isWanted, Duration longestPause, Supplier<CpuLoad> cpuLoad) {
     this.isCold = isWanted;
     this.longestPause = longestPause;
+    this.cpuLoad = cpuLoad;
   }
 
   /** Any thread may ask. */
@@ -124,8 +128,9 @@ final class WarmUp {
             && realCalls.getAsDouble() < ENOUGH_REAL_CALLS
             && System.nanoTime() - playedNanos < longestPause.toNanos()) {
           isCold = rounds < ROUNDS_WHILE_COLD;
-          boolean mayTakeCores = isCold() || CpuLoad.current() != CpuLoad.FULL;
-          if (realCalls.getAsDouble() == 0 || (mayTakeCores && arePrompt(realLoops))) {
+          boolean mayTakeCores =
+              cpuLoad.get() != CpuLoad.FULL || (isCold() && !doReplicasNeedCores.getAsBoolean());
+          if (mayTakeCores && (realCalls.getAsDouble() == 0 || arePrompt(realLoops))) {
             rehearsal.playRound();
             rounds++;
             playedNanos = System.nanoTime();

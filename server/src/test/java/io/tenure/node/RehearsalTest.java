@@ -3,6 +3,7 @@ package io.tenure.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tenure.loop.CpuLoad;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -73,7 +74,7 @@ class RehearsalTest {
   /** Its edge would give the silent clients up, and the next round would fail. */
   @Test
   void realCallsAreKeptWaitingForLong_theRehearsalEnds() {
-    var warmUp = new WarmUp(/* isWanted= */ true, Duration.ofSeconds(2));
+    var warmUp = new WarmUp(/* isWanted= */ true, Duration.ofSeconds(2), CpuLoad::current);
 
     warmUp.start(() -> false, () -> 1, List.of(_ -> {}));
 
