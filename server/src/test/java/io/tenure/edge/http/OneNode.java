@@ -92,6 +92,7 @@ final class OneNode implements NodeControls {
           Depot.class,
           Till.class,
           Tally.class,
+          RenewedIdSecretTest.Raffle.class,
           DroppedEventsTest.Forum.class,
           InstanceTimersTest.Pad.class,
           Tally.Teller.class,

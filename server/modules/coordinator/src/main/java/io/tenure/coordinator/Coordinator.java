@@ -20,6 +20,7 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Formats;
+import io.tenure.wire.IdSecret;
 import io.tenure.wire.MapChange;
 import io.tenure.wire.MapOffered;
 import io.tenure.wire.Question;
@@ -179,6 +180,7 @@ public final class Coordinator implements Machine {
     if (next.getIdSecret().isEmpty() && Formats.isServed(next)) {
       next = next.toBuilder().setIdSecret(firstMap.getIdSecret()).build();
     }
+    next = IdSecret.renewed(next, firstMap.getIdSecret());
     if (next.equals(layout.map())) {
       proposedVersion = 0;
     } else {

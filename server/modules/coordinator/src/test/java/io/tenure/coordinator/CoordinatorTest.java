@@ -12,6 +12,7 @@ import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Formats;
+import io.tenure.wire.IdSecret;
 import io.tenure.wire.MapOffered;
 import io.tenure.wire.MapWanted;
 import io.tenure.wire.NodeInfo;
@@ -154,15 +155,16 @@ class CoordinatorTest {
     assertThat(new Layout(published.getLast()).isServing("c")).isTrue();
   }
 
-  /** Edges and read-only operators could read it before. The wanted outcome is a new secret. */
+  /** Edges and read-only operators could read it before. */
   @Test
-  void formatRisesToTheOneThatHidesTheSecretOfIds_theSecretChanges_expectedToFail() {
-    ByteString known = ByteString.fromHex("c0ffee");
+  void formatRisesToTheOneThatHidesTheSecretOfIds_theSecretGetsANewHalf() {
+    ByteString known = ByteString.fromHex("c0".repeat(IdSecret.HALF_BYTES));
+    ByteString fresh = ByteString.fromHex("de".repeat(IdSecret.HALF_BYTES));
     ClusterMap.Builder old = FIRST.toBuilder().setIdSecret(known);
     old.setVersion(1).setFormat(EarlierFormats.THIRD).setRequiredFormat(EarlierFormats.THIRD);
     table.put(Coordinator.mapRow(), old.build().toByteArray());
     table.commit(1);
-    lead(FIRST.toBuilder().setIdSecret(ByteString.fromHex("decade")).build());
+    lead(FIRST.toBuilder().setIdSecret(fresh).build());
 
     for (int second = 0; second < 10; second++) {
       for (NodeInfo node : FIRST.getNodesList()) {
@@ -177,7 +179,10 @@ class CoordinatorTest {
     }
 
     assertThat(published.getLast().getFormat()).isEqualTo(Formats.NEWEST);
-    assertThat(published.getLast().getIdSecret()).isEqualTo(known);
+    assertThat(IdSecret.oldHalf(published.getLast())).isEqualTo(known);
+    assertThat(IdSecret.newHalf(published.getLast())).isEqualTo(fresh);
+    assertThat(published)
+        .noneMatch(it -> it.getFormat() < Formats.SIXTH && IdSecret.hasNewHalf(it));
   }
 
   @Test

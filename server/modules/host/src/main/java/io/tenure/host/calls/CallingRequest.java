@@ -1,5 +1,6 @@
 package io.tenure.host.calls;
 
+import com.google.protobuf.ByteString;
 import io.tenure.cluster.Layout;
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.calls.legacy.SavedReadings;
@@ -10,6 +11,8 @@ import io.tenure.host.usage.CallTrace;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.wire.Call;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.IdSecret;
 import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.TurnKeys;
 import java.util.function.Supplier;
@@ -18,6 +21,9 @@ import java.util.function.Supplier;
 public abstract class CallingRequest extends KeyedRequest implements Turn.IdSource {
   private CallingTurn calls;
   private String spareKey;
+
+  /** Null until it matters. All runs of the turn then go by the map of that moment. */
+  private volatile Boolean foundNewHalf;
 
   protected CallingRequest(Call call) {
     super(call);
@@ -125,6 +131,32 @@ public abstract class CallingRequest extends KeyedRequest implements Turn.IdSour
     return !earlierAttempt().getMayHaveChangedOthers() || earlierAttempt().getHasNamedKeys();
   }
 
+  /** Whether its random ids follow from the new half of the {@link IdSecret}. */
+  public final boolean hasNewIds(Layout layout) {
+    if (foundNewHalf == null) {
+      foundNewHalf = IdSecret.hasNewHalf(layout.map());
+    }
+    return hasNewIds(foundNewHalf);
+  }
+
+  /**
+   * @param ifUndecided the answer if nothing can have kept an earlier attempt's ids
+   */
+  protected boolean hasNewIds(boolean ifUndecided) {
+    if (alarm() != null) {
+      // Its key is random, so nobody can work its ids out.
+      return false;
+    } else if (call.hasOrigin()) {
+      return call.getOrigin().getHasNewIds() || call.getOrigin().getEnvelope().getHasNewIds();
+    }
+    return hasEarlierAttempt() ? earlierAttempt().getHasNewIds() : ifUndecided;
+  }
+
+  @Override
+  public boolean hasUsedNewIds() {
+    return hasNewIds(Boolean.TRUE.equals(foundNewHalf));
+  }
+
   /** The journal with which the turn for a call in a transaction begins. */
   public CallJournal firstJournal() {
     return SavedReadings.journalOfCallee(call.getOrigin().getTransaction());
@@ -147,11 +179,14 @@ public abstract class CallingRequest extends KeyedRequest implements Turn.IdSour
   @Override
   public String idAt(int position, Layout layout) {
     noteRandomId();
-    return TurnIds.idOf(this, Integer.toString(position), layout);
+    ClusterMap map = layout.map();
+    ByteString secret = hasNewIds(layout) ? IdSecret.newHalf(map) : IdSecret.oldHalf(map);
+    return TurnIds.idOf(this, Integer.toString(position), secret);
   }
 
   @Override
   public String effectKeyAt(int position, Layout layout) {
-    return TurnIds.idOf(this, "effect " + position, layout);
+    // It need not be secret, but has to be the same after a restore of any backup.
+    return TurnIds.idOf(this, "effect " + position, IdSecret.oldHalf(layout.map()));
   }
 }

@@ -149,6 +149,8 @@ public final class CallingTurn {
         journal != null ? journal : new CallJournal(TurnClock.readingsOf(plainCalls.startOver()));
     this.hasChainedKeys = request.hasChainedKeys(/* ifUndecided= */ true);
     this.admission = new CallAdmission(activation, request, earlier, hasChainedKeys);
+    // This settles it before the notice of an independent call has to say so.
+    var _ = request.hasNewIds(context.layout());
     this.spareKey = request.spareKey(() -> CallKeys.fresh(context));
     this.ballotNanos = context.layout().timeouts().tenancyNanos();
     this.age =

@@ -75,6 +75,7 @@ final class OutgoingCall {
         .setCallNumber(caller.nextId())
         .setUnorderedFingerprint(fingerprint)
         .setHasNamedKeys(request.hasNamedKeys())
+        .setHasNewIds(request.hasNewIds(caller.tenancy().context().layout()))
         .setIsSavedWork(request.isSavedWork());
     request.outboxAllowance().passOn(origin);
     ObjectOrigin above = request.call.getOrigin();

@@ -1,6 +1,6 @@
 package io.tenure.host.calls;
 
-import io.tenure.cluster.Layout;
+import com.google.protobuf.ByteString;
 import io.tenure.runtime.outgoing.RandomIds;
 import io.tenure.wire.Call;
 
@@ -17,11 +17,11 @@ public final class TurnIds {
   private TurnIds() {}
 
   /** To be called by the thread that runs the turn. */
-  static String idOf(CallingRequest request, String position, Layout layout) {
+  static String idOf(CallingRequest request, String position, ByteString secret) {
     Call call = request.call;
     String key = request.independentKeys().getKey();
     return RandomIds.derive(
-        layout.map().getIdSecret(),
+        secret,
         call.getObject(),
         call.getMethod(),
         // A client can work out the key of an object's call, and must not get that call's ids.

@@ -126,6 +126,7 @@ public final class CallRecords {
     }
     record.setHasChainedKeys(request.mayHaveChangedOthers() && request.hasUsedChainedKeys());
     record.setHasNamedKeys(request.mayHaveChangedOthers() && request.hasNamedKeys());
+    record.setHasNewIds(request.mayHaveChangedOthers() && request.hasUsedNewIds());
     record.setMayHaveChangedOthers(request.mayHaveChangedOthers());
     record.setSenderFingerprint(request.mayHaveChangedOthers() ? request.senderFingerprint() : 0);
   }

@@ -100,6 +100,9 @@ public abstract class KeyedRequest {
   /** Whether the calls of this attempt, or else those of an earlier one, have had chained keys. */
   public abstract boolean hasUsedChainedKeys();
 
+  /** Whether the ids of this attempt, or else of an earlier one, have had the new secret. */
+  public abstract boolean hasUsedNewIds();
+
   /** False if a release without named calls may have begun its turn. */
   public abstract boolean hasNamedKeys();
 
@@ -147,6 +150,7 @@ public abstract class KeyedRequest {
               .setMayHaveChangedOthers(true)
               .setHasChainedKeys(earlier.getHasChainedKeys())
               .setHasNamedKeys(earlier.getHasNamedKeys())
+              .setHasNewIds(earlier.getHasNewIds())
               .setSenderFingerprint(earlier.getSenderFingerprint())
               .build();
     }

@@ -268,6 +268,13 @@ public final class Request extends CallingRequest {
   }
 
   @Override
+  protected boolean hasNewIds(boolean ifUndecided) {
+    return work instanceof Work.Planned(var plan)
+        ? plan.hasNewIds(ifUndecided)
+        : super.hasNewIds(ifUndecided);
+  }
+
+  @Override
   protected OutboxAllowance outboxAllowance() {
     return work.outboxAllowance(this);
   }

@@ -1,5 +1,6 @@
 package io.tenure.host.object;
 
+import io.tenure.cluster.Layout;
 import io.tenure.host.calls.CallingTurn;
 import io.tenure.host.idempotency.CallRecords;
 import io.tenure.host.lease.TurnDelays;
@@ -16,6 +17,7 @@ import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Turns;
+import io.tenure.wire.IdSecret;
 import io.tenure.wire.KeyDraft;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
@@ -267,6 +269,9 @@ final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     Start start =
         mayBeRepeat(request) && !request.isInMidTurn() ? repeats().answerTo(request, turn) : null;
     start = start != null ? start : request.work.prepare(request, activation, turn);
+    if (start instanceof Start.RunCode && lacksSecretFor(request)) {
+      return new Start.End(Outcome.notRun("this host is waiting for a newer map"));
+    }
     if (start instanceof Start.RunCode
         && request.calls() == null
         && !request.isReadOnly()
@@ -276,6 +281,15 @@ final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       request.calls().prepareAgain(turn);
     }
     return start;
+  }
+
+  /** Another host may have begun its work under a map that has not come here yet. */
+  private boolean lacksSecretFor(Request request) {
+    if (request.isOrdinary() && !request.involvesOthers()) {
+      return false;
+    }
+    Layout layout = tenancy.shared.context().layout();
+    return !IdSecret.hasNewHalf(layout.map()) && request.hasNewIds(layout);
   }
 
   /** Nearly every key is newer than all that its object has seen, and needs no other check. */

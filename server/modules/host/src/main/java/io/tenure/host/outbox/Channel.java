@@ -142,6 +142,7 @@ final class Channel {
             .setIsUnchecked(message.getIsUnchecked())
             .setHasChainedKeys(message.getHasChainedKeys())
             .setHasNamedKeys(message.getHasNamedKeys())
+            .setHasNewIds(message.getHasNewIds())
             .setWaitsForJar(outbox.shardMillis() < message.getWaitsForJarUntilMillis())
             .setOutboxFill(outbox.fill());
     return Call.newBuilder()

@@ -161,6 +161,11 @@ final class Completion implements TurnPlan {
   }
 
   @Override
+  public boolean hasNewIds(boolean ifUndecided) {
+    return item.getHasNewIds();
+  }
+
+  @Override
   public boolean hasNamedKeys() {
     return item.getHasNamedKeys();
   }

@@ -19,6 +19,7 @@ import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.wire.Call;
 import io.tenure.wire.ChannelPosition;
 import io.tenure.wire.Commit;
+import io.tenure.wire.IdSecret;
 import io.tenure.wire.OutboxHead;
 import io.tenure.wire.OutboxItem;
 import io.tenure.wire.OutboxWakes;
@@ -162,6 +163,7 @@ public final class OutboxDispatcher {
 
   public void append(Turn turn, OutboxItem.Builder row) {
     row.setHasChainedKeys(true).setHasNamedKeys(true);
+    row.setHasNewIds(IdSecret.hasNewHalf(context.layout().map()));
     wakeMillis = new OutboxRows(turn).append(row, epoch(), nextWakeMillis());
     changedNanos = context.nanoTime();
     requestBookkeeping();

@@ -118,6 +118,11 @@ public final class KeptInstance implements ObjectType.Instance {
     }
 
     @Override
+    public boolean hasNewIds(boolean ifUndecided) {
+      return ifUndecided;
+    }
+
+    @Override
     public boolean hasChainedKeys() {
       return true;
     }

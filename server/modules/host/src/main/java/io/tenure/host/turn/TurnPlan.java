@@ -47,6 +47,11 @@ public interface TurnPlan {
     return true;
   }
 
+  /** Whether its random ids follow from the new half of the secret, in every attempt. */
+  default boolean hasNewIds(boolean ifUndecided) {
+    return false;
+  }
+
   /** Its code had no fair run, so the turn does not count as a failure. */
   default void heldBack() {}
 
