@@ -43,7 +43,7 @@ final class FieldSnapshot {
 
   private final List<Object> values = new ArrayList<>();
   private final Queue<Object> unopened = new ArrayDeque<>();
-  private final Map<Object, Integer> numbers = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
   private boolean isWhole = true;
 
   FieldSnapshot(Object instance) {
