@@ -60,8 +60,8 @@ class KeptInstanceModelTest {
     var random = new SplittableRandom(seed);
     List<String> steps = new ArrayList<>();
     for (int step = 0; step < 60; step++) {
-      Change change = Change.values()[random.nextInt(Change.values().length)];
-      Ending ending = Ending.values()[random.nextInt(Ending.values().length)];
+      Change change = anyOf(Change.values(), random);
+      Ending ending = anyOf(Ending.values(), random);
       int way = random.nextInt(7);
       steps.add("%d %s %s".formatted(way, change, ending));
       switch (way) {
@@ -137,6 +137,10 @@ class KeptInstanceModelTest {
     post(1, Change.WRITE, Ending.SUCCESS);
 
     assertThat(seen().written()).isZero();
+  }
+
+  private static <T> T anyOf(T[] choices, SplittableRandom random) {
+    return choices[random.nextInt(choices.length)];
   }
 
   private void call(Change change, Ending ending) {

@@ -139,9 +139,7 @@ public abstract class CallingRequest extends KeyedRequest implements Turn.IdSour
     return hasNewIds(foundNewHalf);
   }
 
-  /**
-   * @param ifUndecided the answer if nothing can have kept an earlier attempt's ids
-   */
+  /** The same, given the answer for a turn of which no earlier attempt's ids can have been kept. */
   protected boolean hasNewIds(boolean ifUndecided) {
     if (alarm() != null) {
       // Its key is random, so nobody can work its ids out.
