@@ -151,6 +151,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [A Raft core of our own](raft-core.md)
 - [A random id is a keyed hash of its turn's key](random-ids.md)
 - [Raw sockets, and instances that are kept](raw-sockets.md)
+- [Kept instances, rollbacks and strangers' keys](kept-instances-and-keys.md)
 - [Reading the tables less](reading-tables-less.md)
 - [Recorded shapes](recorded-shapes.md)
 - [Refilling a replica](refilling.md)
