@@ -124,3 +124,11 @@ test("an optional member's default is given to an earlier message, and not to on
   expect(read("stored")).toStrictEqual(given);
   expect(types.method("a", "m0")!.hasOptionalDefaults).toBe(true);
 });
+
+test("a member that is optional and takes null gets its default in a message: expectedToFail", async () => {
+  await readerOf([': { /** @ifAbsent "EUR" */ currency?: string | null }']);
+
+  const read = argumentsOf(types.method("a", "m0")!.arguments, "stored", '{"value": {}}');
+
+  expect(read, "the bug still shows").toEqual({ value: {} });
+});

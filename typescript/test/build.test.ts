@@ -72,3 +72,12 @@ test("a type has its inherited methods and hooks, and the same source gives the 
   });
   expect((await buildFrom(source)).bytes.equals(bytes)).toBe(true);
 });
+
+test("a step's result is among the places that a deploy compares", async () => {
+  const { manifest } = await buildFrom(`
+    t.effect("order", async (_: null, { step }) => (await step("quote", async () => ({ cents: 5 }))).cents);
+    ${typeWith("")}`);
+
+  const place = manifest.places.find(({ name }) => name === "order:step:quote");
+  expect(JSON.stringify(place?.shapes)).toContain('"cents"');
+});

@@ -11,7 +11,7 @@ check(async () => {
   const logHas = text => fs.readFileSync(`${b.data}.log`, 'utf8').includes(text);
   await b.kill('SIGTERM');
   fs.copyFileSync(control ? first : second, own);
-  b.start({ apps: [own] });
+  b.start({ apps: [own], flags: [...QUICK, '--reload'] });
   if (control) {
     await b.ready();
     fs.copyFileSync(second, own);

@@ -74,9 +74,15 @@ export class Places {
       this.#looseFields.push(...this.#holders.map((holder) => this.#fields.ofCall(call, holder)));
     }
     const effect = this.ours.get("effect")!.valueDeclaration;
-    const effects = this.#calls
-      .filter((call) => this.#checker.getResolvedSignature(call)?.declaration === effect)
-      .flatMap((call) => this.#partsOfEffect(call));
+    const declarations = this.#calls.filter(
+      (call) => this.#checker.getResolvedSignature(call)?.declaration === effect,
+    );
+    const effects = [
+      ...declarations.flatMap((call) => this.#partsOfEffect(call)),
+      ...this.#calls
+        .filter((call) => this.#fields.calls(call, "EffectContext", "step"))
+        .map((call) => this.#resultOfStep(call, declarations)),
+    ];
     const sends = this.#sends.every((it) => it.isStringLiteral())
       ? [...new Set(this.#sends.map((it) => it.value))]
       : null;
@@ -142,7 +148,7 @@ export class Places {
     });
   }
 
-  /** Their shape is that of the types as which the class reads them. They get no defaults. */
+  /** Their shape is that of the types as which the class reads them. */
   #addAttachments(reads: ts.CallExpression[], { name: type, given }: Holder): void {
     const types = reads
       .map((call) => this.#checker.getTypeAtLocation(withCast(call)))
@@ -151,11 +157,7 @@ export class Places {
     if (types.length === 0) {
       return;
     }
-    const { shapes } = new ShapeTable([...new Set(types)], this.#checker, given);
-    const members = shapes.flatMap((it) => (it.kind === "struct" ? Object.values(it.members) : []));
-    for (const member of members.filter((it) => it.initial !== undefined)) {
-      member.ifAbsent = member.isOptional ? "IMPLIED" : "UNKNOWN";
-    }
+    const shapes = withoutDefaults(new ShapeTable([...new Set(types)], this.#checker, given));
     this.#places.push({
       language: "TYPESCRIPT",
       type,
@@ -167,8 +169,7 @@ export class Places {
   }
 
   #partsOfEffect(call: ts.CallExpression): EffectDescription[] {
-    const given = this.#checker.getTypeAtLocation(call.arguments[0]!);
-    const name = given.isStringLiteral() ? given.value : call.arguments[0]!.getText();
+    const name = this.#nameGivenTo(call);
     const types = this.#checker.getTypeArguments(
       this.#checker.getTypeAtLocation(call) as ts.TypeReference,
     );
@@ -182,6 +183,25 @@ export class Places {
       site: this.sites.numberOf(call),
       part,
     }));
+  }
+
+  /** A step outside its effect's declaration is known by its own name alone. */
+  #resultOfStep(call: ts.CallExpression, effects: ts.CallExpression[]): Place {
+    const effect = effects.find((it) => ts.findAncestor(call, (node) => node === it));
+    const result = this.#checker.getAwaitedType(this.#checker.getTypeAtLocation(call))!;
+    return {
+      language: "TYPESCRIPT",
+      type: "",
+      kind: "EFFECT",
+      name: `${effect ? this.#nameGivenTo(effect) : "*"}:step:${this.#nameGivenTo(call)}`,
+      version: 1,
+      shapes: { 1: withoutDefaults(new ShapeTable([result], this.#checker)) },
+    };
+  }
+
+  #nameGivenTo(call: ts.CallExpression): string {
+    const given = this.#checker.getTypeAtLocation(call.arguments[0]!);
+    return given.isStringLiteral() ? given.value : call.arguments[0]!.getText();
   }
 
   #requireAttachedMigrations(): void {
@@ -214,4 +234,13 @@ export class Places {
 function withCast(node: ts.Node): ts.Node {
   const { parent } = node;
   return ts.isAsExpression(parent) || ts.isNonNullExpression(parent) ? withCast(parent) : node;
+}
+
+/** For values whose reader does not look at their type. */
+function withoutDefaults({ shapes }: ShapeTable): ShapeTable["shapes"] {
+  const members = shapes.flatMap((it) => (it.kind === "struct" ? Object.values(it.members) : []));
+  for (const member of members.filter((it) => it.initial !== undefined)) {
+    member.ifAbsent = member.isOptional ? "IMPLIED" : "UNKNOWN";
+  }
+  return shapes;
 }

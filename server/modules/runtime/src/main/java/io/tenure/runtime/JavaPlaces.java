@@ -4,6 +4,7 @@ import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
 import io.tenure.api.Effect;
+import io.tenure.api.Json;
 import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.sandbox.OwnThreads;
 import io.tenure.runtime.shapes.DeclaredMigration;
@@ -55,6 +56,7 @@ final class JavaPlaces {
   private final List<DeclaredMigration> migrations = new ArrayList<>();
 
   private final SentNames sends = new SentNames();
+  private final AttachmentReads attachments = new AttachmentReads();
   private final Set<String> records = new TreeSet<>();
 
   private JavaPlaces(JarLoader loader) {
@@ -120,6 +122,7 @@ final class JavaPlaces {
     try {
       ClassModel model = ClassFile.of().parse(classFile);
       sends.add(model);
+      attachments.add(model);
       if (model.superclass().filter(it -> it.name().equalsString("java/lang/Record")).isPresent()
           && !model.interfaces().isEmpty()) {
         records.add(model.thisClass().asInternalName().replace('/', '.'));
@@ -139,6 +142,12 @@ final class JavaPlaces {
       addDeclaredFields(name, type.javaClass());
     }
     migrations.addAll(survey.migrations(name));
+    for (Class<?> read : attachments.of(type.javaClass())) {
+      if (read != Json.class) {
+        List<Shape> shape = new ValueCodec(types, read).shapes();
+        add(name, Place.Kind.MESSAGE, Place.ATTACHMENTS, /* isWritten= */ true, shape);
+      }
+    }
     for (String method : new TreeSet<>(type.methods())) {
       if (!type.readOnlyMethods().contains(method)) {
         List<Shape> shape = TypeShapes.ofArguments(types, type.method(method).parameters());

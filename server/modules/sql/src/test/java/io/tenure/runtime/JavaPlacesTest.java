@@ -205,6 +205,22 @@ class JavaPlacesTest {
   }
 
   @Test
+  void memberOfAnAttachmentIsRetyped_itIsRefused() throws IOException {
+    String source =
+        """
+        public record Guest(%s mutedFor) {}
+        public static class Lounge extends DurableObject {
+          public Object guest(String socket) { return attachmentOf(socket, Guest.class); }
+        }
+        """;
+    var history = ShapeHistory.EMPTY.with(load(source.formatted("long")).places());
+
+    assertThat(history.objectionsTo(load(source.formatted("java.time.Duration")).places()))
+        .singleElement()
+        .satisfies(it -> assertThat(it.text()).contains("attachment in lounge", "'mutedFor'"));
+  }
+
+  @Test
   void jarIsLoaded_noTurnHasToSearchItForConstants() throws IOException {
     Application application =
         load(

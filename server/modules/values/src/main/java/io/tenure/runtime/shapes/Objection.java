@@ -42,7 +42,9 @@ public record Objection(Written earlier, String text) {
 
   /** Only an effect in TypeScript is run with a member that its type lacks. */
   private static Comparison.Losses lossesFor(Written earlier, Place now) {
-    if (!earlier.isPendingWork() || now.version() == 0) {
+    if (earlier.isAttachment() && now.language() == Place.Language.JAVA) {
+      return Comparison.Losses.NONE;
+    } else if (!earlier.isPendingWork() || now.version() == 0) {
       return Comparison.Losses.ANY;
     }
     return now.kind() == Place.Kind.EFFECT && now.language() == Place.Language.TYPESCRIPT
@@ -84,7 +86,9 @@ public record Objection(Written earlier, String text) {
 
   private static String explain(Doubt doubt, Written earlier, Place now) {
     boolean isJava = now.language() == Place.Language.JAVA;
-    if (earlier.isAttachment()) {
+    if (earlier.isAttachment() && isJava) {
+      return doubt.describe() + ". Read it as a Json until the earlier sockets have closed";
+    } else if (earlier.isAttachment()) {
       return doubt.describe()
           + ". An attachment gets no default, so declare both types, as in Former | New";
     } else if (now.kind() == Place.Kind.PACKAGE && isJava) {

@@ -26,7 +26,7 @@ public record Place(
    * The attachments of raw sockets count as messages to a method of this name, which no type can
    * have. A kind of their own would make the record unreadable for a node of format 5.
    */
-  static final String ATTACHMENTS = "attachmentOf";
+  public static final String ATTACHMENTS = "attachmentOf";
 
   public String label() {
     return Written.labelOf(type, kind, name);
