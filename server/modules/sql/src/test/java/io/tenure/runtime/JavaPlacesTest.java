@@ -178,9 +178,10 @@ class JavaPlacesTest {
           public void onB() {}
           public void pass(String kind) { %s }
         }
-        """;
+        """
+            .formatted(code);
 
-    assertThat(load(source.formatted(code)).places())
+    assertThat(load(source).places())
         .extracting(Place::name, Place::version)
         .contains(tuple("onA", first), tuple("onB", second));
   }
