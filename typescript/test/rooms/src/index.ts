@@ -155,7 +155,7 @@ export class Tally extends DurableObject {
     this.#runs++;
     this.#field += change === "nothing" || change === "derivedCount" ? 0 : 1;
     if (change === "derivedCount") {
-      void this.#entries.size;
+      this.#entries.size();
     } else if (change === "timer") {
       setTimeout(() => this.#fired.update((n) => n + 1), 100);
     } else if (change === "write") {
