@@ -24,6 +24,8 @@ These give a wrong answer, or keep data that should be gone:
 | A restored Yjs room [takes the deletions](bugs/earlier-yjs-copy-deletes-restored-text.md) of an earlier copy that is loaded after `sync`. They are the same bytes as a user's deletion | Load copies before connecting | `EarlierCopyTest` |
 | A kept instance's fields cannot be compared, and its handler answers a forgery with a status below 400. [The forgery uses up that key](kept-instances-and-keys.md) | Refuse with 400 or above | `KeptInstanceModelTest` |
 | A salvage [takes users' data for a record](bugs/search-takes-users-data-for-a-record.md) if the start of the last one is wiped out | Empty that disk | `RecordSearchTest` |
+| A named call applies again after its alarm has thrown, or a deploy has renamed it. Work that 02eea3b8 left half done [can pay once more](named-calls.md), and [two kinds of first-format retry](old-keys.md) apply twice | Catch failures in such alarms | None |
+| An added Java member [gets a wrong default](declared-defaults.md) if a constructor overrides a nonzero initializer from an argument of another name | Write a migration | None |
 | A TypeScript message gets no default for a member that has `?` and takes null | Check for `undefined` | `arguments.test.ts` |
 | `restore --object` does not compare the backup's shapes with the code. `dev` can misread what is first written during a deploy. Code that drops a migration and has exactly the former type passes for a rollback. Calls between objects have no recorded shape | Run `check-values` | None |
 | A majority of wrong clocks misdates the history | Keep clocks right | `HistoryClockTest` |
