@@ -1,9 +1,8 @@
 // Happens: nothing known. a618a64b (BASE_TREE) keeps an archive and erases a name, which is then written again. The nodes are upgraded one by one.
 // Should: the archive has one stretch, every moment of it is right, and erasures work before, during and after the upgrade.
-const fs = require('fs'), path = require('path');
-const { check, defect, until, Cluster, THREE_NODES, request, write, must } = require('../lib');
-const { ARCHIVE, FLAGS, tenure, mustRun, moment, exportOf, at } = require('../lib/history');
-const { command } = require('../lib/backups');
+const { spawn } = require('child_process'), { once } = require('events'), fs = require('fs'), path = require('path');
+const { check, defect, children, until, Cluster, THREE_NODES, request, write, must } = require('../lib');
+const { ARCHIVE, FLAGS, mustRun, moment, exportOf, at } = require('../lib/history');
 const { searchArchive } = require('../change/lib/archive');
 
 const BASE = path.resolve(process.env.BASE_TREE ?? '../base');
@@ -20,17 +19,18 @@ check(async () => {
   await Promise.all(['ann', 'bob', 'eve'].map(secret));
   await step('first');
 
-  const erasing = command('erase', 'register/ann', at(a));
+  const eraseAsBefore = name => once(children[children.push(spawn(`${BASE}/tenure`, ['erase', name, at(a)], { stdio: 'ignore' })) - 1], 'exit');
+  const erasing = eraseAsBefore('register/ann');
   await until(30, async () => !(await request(a, 'GET', '/v1/admin/objects/register/ann/state')).text.includes('ERASED'), 'the deletion');
   await set(a, 'ann', 'later life');
   await step('while erasing');
-  await erasing.ended;
+  await erasing;
 
   for (const node of nodes) {
     await node.kill('SIGTERM');
     await node.start({ tree: '.' }).ready();
     await step(`after ${node.id}`);
-    if (node === nodes[1]) await tenure('erase', 'register/bob', at(a));
+    if (node === nodes[1]) await eraseAsBefore('register/bob');
   }
   await until(60, () => nodes.every(node => fs.readFileSync(`${node.data}.log`, 'utf8').includes('now has format 6')), 'the new format');
   await mustRun('erase', 'register/eve', 'register/bob', at(a));
