@@ -11,6 +11,9 @@
  * just its length. A round of probes takes one step for each answer. A process that is superseded
  * after its gate ends here. In fact it starts again, and is then the second process of a new story.
  *
+ * With REOPENING, any process may also start its replica again, as after a failed write. It keeps
+ * the numbers that it has heard of, and forgets which it has heeded.
+ *
  * With HEED_ANY_PROCESS, incarnations are ignored. That was the design up to d105f5d5.
  */
 
@@ -183,6 +186,15 @@ proctype Process(byte p) {
        printf("%d restarts\n", p);
        restartsLeft--; outnumber(p, own[p]); forgetPeers(p); i = 0
      }
+#ifdef REOPENING
+  :: d_step {
+       running[p] && own[p] < LAST_INCARNATION && restartsLeft > 0 ->
+       printf("%d opens its files again\n", p);
+       restartsLeft--; outnumber(p, own[p]);
+       for (i : 0 .. 2) { heeded[at(p, i)] = 0; knownAtGate[at(p, i)] = false }
+       i = 0
+     }
+#endif
   :: d_step { own[p] == 0 -> running[p] = true; outnumber(p, 0); i = 0 }
   :: d_step { own[p] == 0 -> running[p] = true; outnumber(p, 6); i = 0 }
   od

@@ -88,6 +88,27 @@ class ArchitectureTest {
     slices().matching("io.tenure.(**)").should().beFreeOfCycles().check(shard);
   }
 
+  /** These methods say "no" after a disk's error too. {@code Folders} has ones that throw. */
+  @Test
+  void storage_takesNoErrorForTheAbsenceOfAFile() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("io.tenure.kv", "io.tenure.raft..")
+        .and()
+        .doNotHaveSimpleName("Folders")
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "asks for a file",
+                access ->
+                    access
+                            .getTargetOwner()
+                            .getName()
+                            .matches("java\\.(nio\\.file\\.Files|io\\.File)")
+                        && access.getName().matches("exists|isDirectory|is(Regular)?File")))
+        .check(SERVER);
+  }
+
   @Test
   void eachLibrary_staysBehindItsPackage() {
     confine("org.bouncycastle..", "io.tenure.security..");

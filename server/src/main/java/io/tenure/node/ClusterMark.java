@@ -7,8 +7,10 @@ import com.google.protobuf.ByteString;
 import io.tenure.kv.Folders;
 import io.tenure.raft.ClosedReplica;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -51,7 +53,11 @@ final class ClusterMark {
 
   /** Whether the cluster is known, and the replica of its map that founded it is still here. */
   boolean hasFoundersReplica() {
-    return !cluster.isEmpty() && Files.isDirectory(groups.resolve("0"));
+    try {
+      return !cluster.isEmpty() && Folders.isFolder(groups.resolve("0"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Call this if the node has no sound map, before it talks to anybody or starts a replica. */
@@ -137,11 +143,13 @@ final class ClusterMark {
   }
 
   private List<Path> replicas() throws IOException {
-    return Files.isDirectory(groups)
-        ? Folders.list(groups).stream()
-            .filter(entry -> Character.isDigit(nameOf(entry).charAt(0)) && Files.isDirectory(entry))
-            .toList()
-        : List.of();
+    List<Path> replicas = new ArrayList<>();
+    for (Path entry : Folders.isFolder(groups) ? Folders.list(groups) : List.<Path>of()) {
+      if (Character.isDigit(nameOf(entry).charAt(0)) && Folders.isFolder(entry)) {
+        replicas.add(entry);
+      }
+    }
+    return replicas;
   }
 
   private static String nameOf(Path entry) {

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.ByteString;
+import io.tenure.kv.Folders;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Formats;
 import io.tenure.wire.NodeInfo;
@@ -51,7 +52,7 @@ final class DataFolder {
         throw new IllegalArgumentException(
             "the data folder " + path + " is in use by another process");
       }
-      if (!Files.exists(identityFile())) {
+      if (!Folders.exists(identityFile())) {
         writeIdentity(Formats.FIRST);
       }
       formatAtStart = checkIdentity();
@@ -125,7 +126,7 @@ final class DataFolder {
   static Optional<String> idIn(Path path) {
     Path file = path.resolve("identity");
     try {
-      String identity = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
+      String identity = Folders.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
       return ID.matcher(identity).results().findFirst().map(found -> found.group(1));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot use the data folder " + path + ": " + e, e);

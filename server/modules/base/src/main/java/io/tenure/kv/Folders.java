@@ -6,8 +6,11 @@ import static java.nio.file.StandardOpenOption.READ;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -16,9 +19,27 @@ import java.util.stream.Stream;
 public final class Folders {
   private Folders() {}
 
+  /** Unlike {@link Files#exists}, this does not take a disk's error for an answer. */
+  public static boolean exists(Path path) throws IOException {
+    return attributesOf(path).isPresent();
+  }
+
+  /** Likewise for {@link Files#isDirectory}. */
+  public static boolean isFolder(Path path) throws IOException {
+    return attributesOf(path).filter(BasicFileAttributes::isDirectory).isPresent();
+  }
+
+  private static Optional<BasicFileAttributes> attributesOf(Path path) throws IOException {
+    try {
+      return Optional.of(Files.readAttributes(path, BasicFileAttributes.class));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
   public static void create(Path folder) throws IOException {
     Path parent = folder.toAbsolutePath().getParent();
-    if (!Files.isDirectory(parent)) {
+    if (!isFolder(parent)) {
       create(parent);
     }
     Files.createDirectories(folder);
@@ -41,7 +62,7 @@ public final class Folders {
   public static void discard(Path folder) throws IOException {
     Path discarded = folder.resolveSibling(folder.getFileName() + ".discarded");
     delete(discarded);
-    if (Files.exists(folder)) {
+    if (exists(folder)) {
       rename(folder, discarded);
       delete(discarded);
     }
@@ -49,6 +70,7 @@ public final class Folders {
 
   /** Deletes a file, or a folder with all that is in it, if it exists. */
   public static void delete(Path path) throws IOException {
+    // After an error this takes a folder for a file, and fails to delete it unless it is empty.
     if (Files.isDirectory(path)) {
       for (Path child : list(path)) {
         delete(child);

@@ -80,7 +80,7 @@ final class BlockEnds implements AutoCloseable {
         readers.put(file, reader);
       } catch (RocksDBException e) {
         reader.close();
-        if (Files.exists(path)) {
+        if (!Files.notExists(path)) {
           throw e;
         }
       }

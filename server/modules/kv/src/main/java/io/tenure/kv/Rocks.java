@@ -2,7 +2,6 @@ package io.tenure.kv;
 
 import java.io.IOException;
 import java.lang.foreign.SymbolLookup;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -144,7 +143,7 @@ public final class Rocks implements AutoCloseable {
   Database openTable(Path folder) {
     try {
       Folders.create(folder);
-      if (!Files.exists(folder.resolve("CURRENT"))
+      if (!Folders.exists(folder.resolve("CURRENT"))
           && Folders.list(folder).stream().anyMatch(Rocks::holdsData)) {
         throw DiskException.damaged(folder + " has data but no CURRENT file");
       }

@@ -222,6 +222,11 @@ public final class RocksTable implements Table, AutoCloseable {
     }
   }
 
+  /** An idle table has no commit that would report it. Any thread may call this. */
+  public void throwIfAReadFailed() {
+    asides.throwIfAnyFailed();
+  }
+
   @Override
   public synchronized Snapshot snapshot() {
     requireOpen();

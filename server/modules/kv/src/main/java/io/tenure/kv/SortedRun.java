@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.RocksDB;
@@ -27,12 +29,17 @@ import org.rocksdb.RocksDBException;
  *   <li>RocksDB takes the files, last of all the one that changes the applied index. So a database
  *       that is opened with the index in the folder's name takes those that are left. One that it
  *       takes twice does no harm, since nothing was written in between.
+ *   <li>An empty file notes the applied index that the database has reached. RocksDB takes a
+ *       MANIFEST that was cut short for a torn one, and might open with a part of this run or of an
+ *       earlier one. So a database that is behind its note is damaged.
  * </ol>
  *
  * <p>See journal/sorted-runs.md.
  */
 final class SortedRun implements FamilyChanges, AutoCloseable {
   private static final String FOLDER_PREFIX = "run-";
+  private static final String NOTE_PREFIX = FOLDER_PREFIX + "reached-";
+  private static final Pattern NOTE = Pattern.compile(NOTE_PREFIX + "(\\d{1,18})");
   private static final long READ_PIECE_BYTES = 4 << 20;
 
   private final Path folder;
@@ -76,7 +83,7 @@ final class SortedRun implements FamilyChanges, AutoCloseable {
       throws IOException, RocksDBException {
     for (ColumnFamilyHandle family : families) {
       Path file = committedIn(databaseFolder, appliedIndex).resolve(nameOf(family));
-      if (Files.exists(file)) {
+      if (Folders.exists(file)) {
         try (var options = new IngestExternalFileOptions()) {
           options.setMoveFiles(true).setWriteGlobalSeqno(false);
           readIntoMemory(file);
@@ -84,11 +91,39 @@ final class SortedRun implements FamilyChanges, AutoCloseable {
         }
       }
     }
-    for (Path path : Folders.list(databaseFolder)) {
-      if (path.getFileName().toString().startsWith(FOLDER_PREFIX)) {
+    long reachedIndex = RocksTable.number(db.get(RocksTable.APPLIED_KEY));
+    if (reachedIndex > appliedIndex) {
+      Files.write(databaseFolder.resolve(NOTE_PREFIX + reachedIndex), new byte[0]);
+      Folders.sync(databaseFolder);
+    }
+    tidy(databaseFolder, reachedIndex);
+  }
+
+  /**
+   * Deletes all runs, and all notes but the highest. It throws if that one has not been reached.
+   */
+  private static void tidy(Path databaseFolder, long reachedIndex) throws IOException {
+    List<Path> found =
+        Folders.list(databaseFolder).stream()
+            .filter(path -> path.getFileName().toString().startsWith(FOLDER_PREFIX))
+            .toList();
+    long notedIndex = found.stream().mapToLong(SortedRun::indexNotedBy).max().orElse(0);
+    if (notedIndex > reachedIndex) {
+      throw DiskException.damaged(
+          "%s had reached entry %d, but its MANIFEST ends at entry %d"
+              .formatted(databaseFolder, notedIndex, reachedIndex));
+    }
+    for (Path path : found) {
+      if (!path.endsWith(NOTE_PREFIX + notedIndex)) {
         Folders.delete(path);
       }
     }
+  }
+
+  /** 0 if it is no note. */
+  private static long indexNotedBy(Path path) {
+    Matcher note = NOTE.matcher(path.getFileName().toString());
+    return note.matches() ? Long.parseLong(note.group(1)) : 0;
   }
 
   /** Deletes a run that was not committed. It may hold the space that the next start needs. */

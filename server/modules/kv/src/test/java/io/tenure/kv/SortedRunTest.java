@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,6 +80,52 @@ class SortedRunTest {
     }
 
     assertOpensAt(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"expiring-1", "default"})
+  void theDiskCannotSayWhetherAFileOfARunIsThere_theRunIsKeptForTheNextStart(String name)
+      throws IOException {
+    Path file = leaveTheSecondCommitIn("run-after-1").resolve(name);
+    Path kept = Files.move(file, folder.resolve("kept"));
+    Files.createSymbolicLink(file, file);
+    try (Database database = rocks.openTable(table)) {
+      assertThatExceptionOfType(DiskException.class).isThrownBy(database::recover);
+    }
+
+    Files.delete(file);
+    Files.move(kept, file);
+
+    assertOpensAt(2);
+  }
+
+  @Test
+  void theManifestIsCutAnywhereInTwoRuns_theTableIsRefused_orHasWholeCommits() throws IOException {
+    long firstCut;
+    Path manifest;
+    try (Database database = open()) {
+      manifest = table.resolve(Files.readString(table.resolve("CURRENT")).strip());
+      firstCut = Files.size(manifest);
+      database.writeToFiles(commit(2));
+      database.writeToFiles(commit(3));
+    }
+    byte[] whole = Files.readAllBytes(manifest);
+
+    for (int cut = (int) firstCut; cut < whole.length; cut += 40) {
+      Path copy = Files.createDirectory(folder.resolve("cut-" + cut));
+      for (Path file : Folders.list(table)) {
+        Files.copy(file, copy.resolve(file.getFileName()));
+      }
+      Files.write(copy.resolve(manifest.getFileName()), Arrays.copyOf(whole, cut));
+      try (Database database = rocks.openTable(copy)) {
+        database.recover();
+        int index = (int) RocksTable.number(database.get(RocksTable.APPLIED_KEY));
+        assertThat(database.get(result(index + 1))).as("cut at " + cut).isNull();
+      } catch (DiskException e) {
+        assertThat(e).matches(DiskException::isDamage);
+      }
+    }
+    assertOpensAt(3);
   }
 
   @Test

@@ -82,11 +82,11 @@ final class BeforeVouchCopy {
     Path copy =
         folder.resolveSibling(
             "before-vouch-%s-term-%s".formatted(folder.getFileName(), last.term()));
-    if (Files.exists(copy)) {
-      return;
-    }
     Path partial = folder.resolve("before-vouch");
     try {
+      if (Folders.exists(copy)) {
+        return;
+      }
       Folders.delete(partial);
       copyLog(folder.resolve("log"), partial.resolve("log"));
       linkCheckpoint(partial.resolve("checkpoints"));
@@ -113,7 +113,7 @@ final class BeforeVouchCopy {
       } catch (NoSuchFileException _) {
         // The check below finds it gone.
       }
-      if (Files.notExists(file)) {
+      if (!Folders.exists(file)) {
         // The checkpoint covers this file and the older ones. It may have been cut down by now.
         Files.deleteIfExists(copy);
         break;

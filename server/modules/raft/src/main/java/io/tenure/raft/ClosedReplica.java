@@ -30,7 +30,7 @@ public record ClosedReplica(Path folder) {
   public List<ByteString> entries() {
     Path files = folder.resolve("log");
     List<ByteString> entries = new ArrayList<>();
-    if (Files.isDirectory(files)) {
+    if (!Files.notExists(files)) {
       try (SetAsideLog log = SetAsideLog.open(files, new PrecedingTerms(folder.resolve("meta")))) {
         for (long index = log.firstIndex(); index <= log.lastIndex(); index++) {
           entries.add(log.dataAt(index));
@@ -57,7 +57,7 @@ public record ClosedReplica(Path folder) {
   public Optional<byte[]> row(byte[] key) {
     List<Path> tables = new ArrayList<>(List.of(folder.resolve("table")));
     try {
-      if (Files.isDirectory(folder.resolve("checkpoints"))) {
+      if (Folders.isFolder(folder.resolve("checkpoints"))) {
         tables.addAll(Folders.list(folder.resolve("checkpoints")));
       }
     } catch (IOException e) {
@@ -65,7 +65,7 @@ public record ClosedReplica(Path folder) {
     }
     try (Rocks rocks = new Rocks(folder, CACHE_BYTES)) {
       return tables.stream()
-          .filter(table -> Files.exists(table.resolve("CURRENT")))
+          .filter(table -> !Files.notExists(table.resolve("CURRENT")))
           .flatMap(table -> rowIn(rocks, table, key).stream())
           .findFirst();
     }

@@ -34,7 +34,11 @@ final class Divergence extends RuntimeException {
   }
 
   static boolean isRecordedIn(Path folder) {
-    return Files.exists(markerIn(folder));
+    try {
+      return Folders.exists(markerIn(folder));
+    } catch (IOException e) {
+      throw DiskException.of(e);
+    }
   }
 
   static void throwIfRecordedIn(Path folder) {

@@ -121,6 +121,7 @@ public final class Engine implements AutoCloseable {
   }
 
   void tick(long nowNanos) {
+    applier.table().throwIfAReadFailed();
     links.tick();
     intake.makeRoomInMemoryFor(0);
     transfers.tick();

@@ -58,7 +58,7 @@ record FormerEnd(Position position, boolean isWhole) {
   }
 
   static List<FormerEnd> notedIn(Path folder) throws IOException {
-    List<Path> files = Files.isDirectory(folder) ? Folders.list(folder) : List.of();
+    List<Path> files = Folders.isFolder(folder) ? Folders.list(folder) : List.of();
     return files.stream()
         .map(file -> NOTE.matcher(file.getFileName().toString()))
         .filter(Matcher::matches)

@@ -5,7 +5,6 @@ import io.tenure.raft.log.NodeLog;
 import io.tenure.wire.ScrubReport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -29,9 +28,9 @@ public final class FormerStore {
   public static boolean isIn(Path groups) {
     var folders = new ReplicaFolders(groups);
     try {
-      return Files.isDirectory(groups)
+      return Folders.isFolder(groups)
           && Folders.list(groups).stream().anyMatch(FormerStore::isOfAStore)
-          && (!folders.withRows().isEmpty() || Files.exists(groups.resolve(NodeLog.FOLDER)));
+          && (!folders.withRows().isEmpty() || Folders.exists(groups.resolve(NodeLog.FOLDER)));
     } catch (IOException | UncheckedIOException _) {
       return true;
     }

@@ -116,7 +116,11 @@ final class RefillMarker {
 
     Flag(Path file) {
       this.file = file;
-      this.isSet = Files.exists(file);
+      try {
+        this.isSet = Folders.exists(file);
+      } catch (IOException e) {
+        throw DiskException.of(e);
+      }
     }
 
     void set(boolean wanted) {

@@ -161,6 +161,7 @@ final class Replica {
     startedNanos = loop.nanoTime();
     checkWrites();
     try {
+      ReplicaFolders.requireNotRetired(context.folder());
       context.shared().migration().run(context.folder());
       Divergence.throwIfRecordedIn(context.folder());
       ReplicaFolders.deleteUnfinishedCopiesIn(context.folder());

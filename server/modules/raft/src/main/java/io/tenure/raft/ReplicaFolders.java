@@ -6,7 +6,6 @@ import io.tenure.raft.log.LogSurvey;
 import io.tenure.raft.log.NodeLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
@@ -64,7 +63,7 @@ record ReplicaFolders(Path root) {
   /** The replicas that have files here, including one whose deletion a crash cut short. */
   List<Key> list() {
     try {
-      return Files.isDirectory(root)
+      return Folders.isFolder(root)
           ? Folders.list(root).stream()
               .filter(folder -> !isTombstone(folder))
               .map(folder -> NAME.matcher(folder.getFileName().toString()))
@@ -79,7 +78,7 @@ record ReplicaFolders(Path root) {
 
   /** The replicas' folders, and all else that may have rows, whoever has put it here. */
   List<Path> withRows() throws IOException {
-    return Files.isDirectory(root)
+    return Folders.isFolder(root)
         ? Folders.list(root).stream().filter(it -> !isNodesOwn(it) && !isTombstone(it)).toList()
         : List.of();
   }
@@ -120,8 +119,19 @@ record ReplicaFolders(Path root) {
     return entry.getFileName().toString();
   }
 
-  boolean isRetired(Key replica) {
-    return Files.exists(tombstone(replica));
+  /** False if the disk cannot say, so a replica asks again as it starts. */
+  boolean isKnownToBeRetired(Key replica) {
+    try {
+      return Folders.exists(tombstoneOf(of(replica)));
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  static void requireNotRetired(Path folder) throws IOException {
+    if (Folders.exists(tombstoneOf(folder))) {
+      throw new IOException(folder + " has been retired");
+    }
   }
 
   /**
@@ -130,7 +140,7 @@ record ReplicaFolders(Path root) {
    * @param roundedTerm the group's, by the map that retires the replica
    */
   void retire(Key replica, long roundedTerm) throws IOException {
-    Path tombstone = tombstone(replica);
+    Path tombstone = tombstoneOf(of(replica));
     if (roundedTerm > 0 || Divergence.isRecordedIn(of(replica))) {
       // Only then may its files be kept.
       new ClosedReplica(of(replica)).completeLog();
@@ -142,7 +152,7 @@ record ReplicaFolders(Path root) {
     for (Path folder : List.of(of(replica), damaged(of(replica)), damagedEarlier(of(replica)))) {
       keepIfItMissedAVouch(folder, roundedTerm);
     }
-    if (Files.exists(of(replica))) {
+    if (Folders.exists(of(replica))) {
       Folders.rename(of(replica), tombstone);
     } else {
       Folders.create(tombstone);
@@ -158,7 +168,7 @@ record ReplicaFolders(Path root) {
   /** No leader has compared such a log with its own, so it may be the only copy of some writes. */
   private void keepIfItMissedAVouch(Path folder, long roundedTerm) throws IOException {
     if (roundedTerm > 0
-        && Files.exists(folder.resolve("log"))
+        && Folders.exists(folder.resolve("log"))
         && LogSurvey.of(folder.resolve("log")).lastTerm().stream()
             .anyMatch(term -> RestartGate.wasVouchedForBetween(term, roundedTerm))) {
       String name = "before-vouch-%s-term-%d".formatted(folder.getFileName(), roundedTerm);
@@ -170,14 +180,14 @@ record ReplicaFolders(Path root) {
     }
   }
 
-  private Path tombstone(Key replica) {
-    return root.resolve(of(replica).getFileName() + RETIRED);
+  private static Path tombstoneOf(Path folder) {
+    return folder.resolveSibling(folder.getFileName() + RETIRED);
   }
 
   private static boolean isTombstone(Path folder) {
     try {
       return folder.toString().endsWith(RETIRED)
-          && Files.isDirectory(folder)
+          && Folders.isFolder(folder)
           && Folders.list(folder).isEmpty();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -124,7 +124,7 @@ public final class Replicas implements Receiver, AutoCloseable {
     int group = placement.group();
     var key = new ReplicaFolders.Key(group, placement.replicaOn(shared.node()).number());
     Replica replica = replicas.get(group);
-    if (closed || (replica == null && folders.isRetired(key))) {
+    if (closed || (replica == null && folders.isKnownToBeRetired(key))) {
       return (_, _) -> {};
     }
     if (replica == null) {

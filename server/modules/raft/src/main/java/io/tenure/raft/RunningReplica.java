@@ -144,7 +144,9 @@ final class RunningReplica {
     Verdict verdict =
         context.incarnations().receive(sender, message.getIncarnations(), placement.get());
     if (verdict == Verdict.RECEIVER_SUPERSEDED) {
-      engine.latch.blow(new IOException("another process has taken part under this node's id"));
+      engine.latch.blow(
+          new IOException(
+              "a peer cannot rule out that another process has run under this node's id"));
     } else if (verdict == Verdict.SENDER_SUPERSEDED
         && message.getContentCase() != ContentCase.CONTENT_NOT_SET) {
       // The incarnations that every message carries are all that it needs to be told.

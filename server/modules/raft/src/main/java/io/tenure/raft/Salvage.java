@@ -12,7 +12,6 @@ import io.tenure.raft.log.Stretch;
 import io.tenure.raft.snapshot.CheckpointRepair;
 import io.tenure.raft.snapshot.CommitPoint;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 
@@ -154,7 +153,7 @@ final class Salvage {
     if (!new RefillMarker(folder, new Position(log.end().termAt(lastIndex), lastIndex))
         .isEmptied()) {
       Folders.delete(earlier);
-    } else if (Files.exists(aside.resolve("log")) && Files.notExists(earlier)) {
+    } else if (Folders.exists(aside.resolve("log")) && !Folders.exists(earlier)) {
       Folders.rename(aside, earlier);
     }
     Folders.delete(aside);

@@ -35,7 +35,7 @@ record VoteFile(Path folder) {
   /** Makes the folder if need be. */
   Vote load() throws IOException {
     Folders.create(folder);
-    if (!Files.exists(file())) {
+    if (!Folders.exists(file())) {
       return Vote.NONE;
     }
     String[] line = new String(Files.readAllBytes(file()), UTF_8).split(" ", 2);

@@ -51,6 +51,24 @@ class DamageTest extends GroupTestBase {
     assertThat(setAside("b")).doesNotExist();
   }
 
+  @Test
+  void readOnAnotherThreadMeetsDamage_theGroupIsIdle_theReplicaIsExaminedAllTheSame() {
+    group.write("a", 5);
+    group.awaitAllSavedOn("b");
+    Notebook before = group.notebook("b");
+
+    before
+        .parts
+        .table()
+        .readAside(
+            () -> {
+              throw DiskException.damaged("a block does not match its checksum");
+            });
+
+    await().until(() -> !before.equals(group.notebook("b")));
+    group.awaitAllSavedOn("b");
+  }
+
   /** {@link DerivedDataTest} has the damage that a replica mends by itself. */
   @ParameterizedTest
   @CsvSource({"., .sst", "checkpoints, __raft_snapshot_meta", "checkpoints, seal"})

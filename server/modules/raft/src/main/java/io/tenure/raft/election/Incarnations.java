@@ -81,6 +81,13 @@ public final class Incarnations {
    *     more round of probes.
    */
   public void begin(long nowMillis) {
+    // What its peers have promised to an earlier start ended with that one, as in a restart.
+    heeded.clear();
+    unchanged.clear();
+    takeHigherNumber(nowMillis);
+  }
+
+  private void takeHigherNumber(long nowMillis) {
     long count = Math.max(nowMillis, (highestOfSelf >> RANDOM_BITS) + 1);
     highestOfSelf = (count << RANDOM_BITS) | random.nextInt(1 << RANDOM_BITS);
     newest.put(self, highestOfSelf);
@@ -124,7 +131,7 @@ public final class Incarnations {
       if (isPastGate()) {
         return Verdict.RECEIVER_SUPERSEDED;
       }
-      begin(0);
+      takeHigherNumber(0);
     }
     if (number < newest.getOrDefault(sender, 0L)) {
       return Verdict.SENDER_SUPERSEDED;

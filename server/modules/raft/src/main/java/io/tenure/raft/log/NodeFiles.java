@@ -64,7 +64,7 @@ final class NodeFiles {
     this.folder = folder;
     this.canBeDirect = canBeDirect;
     List<Tag> tags = new ArrayList<>();
-    if (Files.exists(folder)) {
+    if (Folders.exists(folder)) {
       for (Path replica : Folders.list(folder.getParent())) {
         if (Character.isDigit(replica.getFileName().toString().charAt(0))) {
           tags.addAll(Tag.allIn(replica));
@@ -97,7 +97,7 @@ final class NodeFiles {
   }
 
   private Path createFile() throws IOException {
-    if (!isFolderSynced || !Files.isDirectory(folder)) {
+    if (!isFolderSynced || !Folders.isFolder(folder)) {
       Folders.create(folder);
       isFolderSynced = true;
     }

@@ -51,7 +51,7 @@ public record PrecedingTerms(Path folder) {
   private void save(List<Note> notes) throws IOException {
     boolean isChanged = false;
     for (Note note : notes) {
-      if (Files.notExists(fileOf(note))) {
+      if (!Folders.exists(fileOf(note))) {
         Files.createFile(fileOf(note));
         isChanged = true;
       }
@@ -85,7 +85,7 @@ public record PrecedingTerms(Path folder) {
   }
 
   private List<Note> notes() throws IOException {
-    List<Path> files = Files.isDirectory(folder) ? Folders.list(folder) : List.of();
+    List<Path> files = Folders.isFolder(folder) ? Folders.list(folder) : List.of();
     return files.stream()
         .map(file -> NOTE.matcher(file.getFileName().toString()))
         .filter(Matcher::matches)

@@ -44,7 +44,7 @@ record Tag(Path file, long number) {
 
   /** There is none if the log was closed in order. At most one has records. */
   static List<Tag> allIn(Path replicaFolder) throws IOException {
-    List<Path> files = Files.isDirectory(replicaFolder) ? Folders.list(replicaFolder) : List.of();
+    List<Path> files = Folders.isFolder(replicaFolder) ? Folders.list(replicaFolder) : List.of();
     return files.stream()
         .filter(file -> NAME.matcher(file.getFileName().toString()).matches())
         .map(file -> new Tag(file, numberOf(file)))

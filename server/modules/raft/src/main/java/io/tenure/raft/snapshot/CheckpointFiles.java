@@ -44,7 +44,7 @@ public final class CheckpointFiles {
 
   private static void requireSeal(Path folder, Checkpoint checkpoint) throws IOException {
     Path seal = folder.resolve(SEAL);
-    if (!Files.exists(seal) || !Arrays.equals(Files.readAllBytes(seal), sealOf(checkpoint))) {
+    if (!Folders.exists(seal) || !Arrays.equals(Files.readAllBytes(seal), sealOf(checkpoint))) {
       throw DiskException.damaged(folder + " does not match its seal");
     }
   }

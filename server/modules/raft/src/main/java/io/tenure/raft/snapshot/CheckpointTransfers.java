@@ -58,7 +58,7 @@ public final class CheckpointTransfers implements AutoCloseable {
     this.context = engine.context;
     this.checkpointer = engine.checkpointer;
     this.incoming = context.folder().resolve("incoming");
-    this.hasIncomingFiles = Files.exists(incoming);
+    this.hasIncomingFiles = !Files.notExists(incoming);
   }
 
   /** The replica's leader has offered it, and the replica's log does not lead up to it. */

@@ -53,7 +53,7 @@ final class PartialCheckpoint implements Closeable {
     Set<String> kept = new HashSet<>();
     for (File file : listing.getFilesList()) {
       heldBytes.put(file.getName(), 0L);
-      if (earlier.contains(file) && Files.exists(folder.resolve(file.getName()))) {
+      if (earlier.contains(file) && Folders.exists(folder.resolve(file.getName()))) {
         kept.add(file.getName());
       }
     }

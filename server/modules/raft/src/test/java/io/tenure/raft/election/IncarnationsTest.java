@@ -87,6 +87,17 @@ class IncarnationsTest {
   }
 
   @Test
+  void thisReplicaIsOpenedAgainWhileAPeerRestarts_neitherHearsTheOther_thePeerIsHeeded() {
+    Life next = start("a", 200);
+    passGate(next, b);
+    c.incarnations.begin(300);
+    passGate(c, b);
+
+    assertThat(send(next, c)).isEqualTo(HEED);
+    assertThat(send(c, next)).isEqualTo(HEED);
+  }
+
+  @Test
   void aPeerRunsAVersionWithoutIncarnations_itIsHeeded() {
     assertThat(a.incarnations.receive(c.id, ByteString.EMPTY, MAP)).isEqualTo(HEED);
   }
