@@ -23,7 +23,7 @@
  * VOUCH_FOR_A_COPY, voters become empty as long as any replica that the map lists has the whole log,
  * and an operator vouches at any gate that has heard from all. That replica may be in neither set of
  * a joint configuration, or with LEARNER a learner. The operator may also copy the highest log to
- * another replica's disk.
+ * another replica's disk, and its holder may lend it entry by entry.
  *
  * With SAME_IDENTITY, a store that is given the replica again uses its old identity. That was the
  * design up to 0476bc1. With TRUST_RESTARTED_PEERS, every answer counts alike, as up to d105f5d5.
@@ -407,6 +407,13 @@ proctype Replica(byte r) {
        (running & mapped & those(isWhole)) != 0 ->
        printf("an operator copies the highest log to %d\n", r);
        length[r] = last
+     }
+  /* LogLender, at any time without a leader. */
+  :: d_step {
+       leader == NOBODY && has(running, r) && has(listed, r) && length[r] > 0 && length[r] < last &&
+       (running & mapped & those(isWhole)) != 0 ->
+       printf("%d is lent an entry\n", r);
+       length[r]++; floor[r] = (length[r] >= floor[r] -> 0 : floor[r])
      }
 #endif
 #ifdef VOUCH_AT_GATE

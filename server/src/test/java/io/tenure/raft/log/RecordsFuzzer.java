@@ -44,6 +44,12 @@ public final class RecordsFuzzer {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    new RecordSearch(bytes)
+        .firstSound(1, 0)
+        .ifPresent(
+            found ->
+                assertThat(LogRecord.at(bytes, found.offset()).entry().index())
+                    .isEqualTo(found.index()));
     LogRecord record = LogRecord.at(bytes, 0);
     if (record != null) {
       Entry entry = record.entry();

@@ -51,7 +51,8 @@ public record BadSectors(Path replicaFolder, Reader disk) {
     Path copy = replicaFolder.resolve("readable.next");
     Files.deleteIfExists(copy);
     List<Path> files;
-    try (Stream<Path> all = Files.find(replicaFolder, Integer.MAX_VALUE, (_, it) -> !it.isDirectory())) {
+    try (Stream<Path> all =
+        Files.find(replicaFolder, Integer.MAX_VALUE, (_, it) -> !it.isDirectory())) {
       files = all.sorted().toList();
     }
     List<Path> replaced = new ArrayList<>();

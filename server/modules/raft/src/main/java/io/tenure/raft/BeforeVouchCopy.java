@@ -11,6 +11,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,11 +32,13 @@ final class BeforeVouchCopy {
   private static final Logger LOG = LoggerFactory.getLogger(BeforeVouchCopy.class);
 
   private final Engine engine;
+  private final Supplier<Placement> placement;
 
   /** Nothing more needs copying for the leaders of this term or below. */
   private long settledTerm;
 
-  BeforeVouchCopy(Engine engine) {
+  BeforeVouchCopy(Engine engine, Supplier<Placement> placement) {
+    this.placement = placement;
     this.engine = engine;
   }
 
@@ -46,11 +51,13 @@ final class BeforeVouchCopy {
       return true;
     }
     Position last = engine.raft.log().end();
-    if (last.index() == 0 || !RestartGate.wasVouchedForBetween(last.term(), leaderTerm)) {
+    if (last.index() == 0
+        || last.term() == leaderTerm
+        || !RestartGate.wasVouchedForBetween(0, leaderTerm)) {
       settledTerm = leaderTerm;
       return true;
     }
-    if (!mayReplaceEntries(fromLeader, last)) {
+    if (!mayReplaceEntriesAtAWord(fromLeader, last)) {
       return true;
     }
     if (engine.raft.syncedIndex() == last.index()) {
@@ -65,11 +72,24 @@ final class BeforeVouchCopy {
     return false;
   }
 
-  /** Of two logs that end in the same term, one is the start of the other. */
-  private boolean mayReplaceEntries(Checked fromLeader, Position last) {
-    return fromLeader.call().getKind() == Call.Kind.INSTALL_CHECKPOINT
-        ? last.term() != fromLeader.previous().term()
-        : fromLeader.entries().stream().anyMatch(this::conflicts);
+  /**
+   * The skip of a vouch is counted from where the two logs part. Their last terms may be close
+   * together, if an operator has vouched on both sides of a partition.
+   */
+  private boolean mayReplaceEntriesAtAWord(Checked fromLeader, Position last) {
+    LongPredicate isBeforeAVouch =
+        index ->
+            RestartGate.wasVouchedForBetween(engine.termAt(index), fromLeader.call().getTerm());
+    if (fromLeader.call().getKind() != Call.Kind.INSTALL_CHECKPOINT) {
+      Optional<Entry> first = fromLeader.entries().stream().filter(this::conflicts).findFirst();
+      return first.isPresent() && isBeforeAVouch.test(first.get().index() - 1);
+    }
+    // Of two logs that end in the same term, one is the start of the other. Else they may part at
+    // any entry, even one that only this replica's checkpoint has.
+    long firstIndex = engine.raft.log().firstIndex();
+    return last.term() != fromLeader.previous().term()
+        && (isBeforeAVouch.test(engine.termAt(firstIndex - 1) > 0 ? firstIndex - 1 : firstIndex)
+            || last.term() < placement.get().roundedTerm());
   }
 
   private boolean conflicts(Entry entry) {

@@ -3,6 +3,7 @@ package io.tenure.raft;
 import io.tenure.kv.DiskException;
 import io.tenure.loop.Stopwatch;
 import io.tenure.raft.core.Checkpoint;
+import io.tenure.raft.core.Entry;
 import io.tenure.raft.core.Outline;
 import io.tenure.raft.core.Raft;
 import io.tenure.raft.core.Voters;
@@ -198,6 +199,15 @@ public final class Engine implements AutoCloseable {
   /** 0 if the log does not show it. */
   long termAt(long index) {
     return raft.log().termAt(index);
+  }
+
+  /** See {@link EntryLog#read}. It waits for the disk. */
+  List<Entry> read(long firstIndex, long lastIndex, int mostBytes) {
+    try {
+      return log.read(firstIndex, lastIndex, mostBytes);
+    } catch (IOException e) {
+      throw DiskException.of(e);
+    }
   }
 
   /** The members count as its voters until the log names any. */

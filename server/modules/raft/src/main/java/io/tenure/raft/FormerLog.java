@@ -194,6 +194,7 @@ final class FormerLog implements AutoCloseable {
         : Optional.of(
             FormerEntries.newBuilder()
                 .setPrevious(previous.toLogEnd())
+                .addAllPreviousChecksums(log.checksumsToMatchAt(index))
                 .setRecords(log.recordsAfter(index, BATCH_BYTES))
                 .setLogEnd(endOf(log).toLogEnd())
                 .build());

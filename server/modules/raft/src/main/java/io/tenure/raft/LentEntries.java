@@ -2,6 +2,7 @@ package io.tenure.raft;
 
 import io.tenure.raft.core.Entry;
 import io.tenure.raft.core.Position;
+import io.tenure.raft.log.LogRecord;
 import io.tenure.raft.log.SetAsideLog;
 import io.tenure.wire.RaftMessage.FormerEntries;
 import io.tenure.wire.RaftMessage.FormerEntriesDeclined;
@@ -11,9 +12,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Takes entries from a {@link FormerLog}. They are like a late append from the leader that wrote
- * its last entry, except that nobody is sent an acknowledgement. The lender is only told of entries
- * that were of no use.
+ * Takes entries from a {@link FormerLog} or a {@link LogLender}. They are like a late append from
+ * the leader that wrote its last entry, except that nobody is sent an acknowledgement. The lender
+ * is only told of entries that were of no use.
  */
 final class LentEntries {
   private LentEntries() {}
@@ -34,7 +35,7 @@ final class LentEntries {
         own.compareTo(Position.of(lent.getLogEnd())) < 0
             && previous.index() >= Math.min(committedIndex, own.index())
             && previous.term() > 0
-            && engine.termAt(previous.index()) == previous.term();
+            && (engine.termAt(previous.index()) == previous.term() || hasChecksum(engine, lent));
     if (!meets || (append(engine, lent) && logOf(engine).equals(own))) {
       return Optional.of(
           FormerEntriesDeclined.newBuilder()
@@ -43,6 +44,24 @@ final class LentEntries {
               .build());
     }
     return Optional.empty();
+  }
+
+  /** Whether {@link #take} may have to wait for the disk. */
+  static boolean needsDisk(FormerEntries lent) {
+    return lent.getPreviousChecksumsCount() > 0;
+  }
+
+  /** Whether this replica's entry is the one that the lender's damaged record has held. */
+  private static boolean hasChecksum(Engine engine, FormerEntries lent) {
+    long index = lent.getPrevious().getIndex();
+    long term = engine.termAt(index);
+    return needsDisk(lent)
+        && term < lent.getPrevious().getTerm()
+        && index <= engine.raft.syncedIndex()
+        && engine.read(index, index, 0).stream()
+            .filter(own -> own.term() == term)
+            .map(LogRecord::checksumOf)
+            .anyMatch(lent.getPreviousChecksumsList()::contains);
   }
 
   /** Returns false if the log cannot take entries just now. */

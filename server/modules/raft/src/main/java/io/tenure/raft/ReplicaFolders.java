@@ -167,10 +167,10 @@ record ReplicaFolders(Path root) {
 
   /** No leader has compared such a log with its own, so it may be the only copy of some writes. */
   private void keepIfItMissedAVouch(Path folder, long roundedTerm) throws IOException {
-    if (roundedTerm > 0
+    if (RestartGate.wasVouchedForBetween(0, roundedTerm)
         && Folders.exists(folder.resolve("log"))
         && LogSurvey.of(folder.resolve("log")).lastTerm().stream()
-            .anyMatch(term -> RestartGate.wasVouchedForBetween(term, roundedTerm))) {
+            .anyMatch(term -> term < roundedTerm)) {
       String name = "before-vouch-%s-term-%d".formatted(folder.getFileName(), roundedTerm);
       Folders.rename(folder, root.resolve(name));
       LOG.warn(

@@ -20,6 +20,7 @@ import io.tenure.wire.RaftMessage;
 import io.tenure.wire.RaftMessage.Absences;
 import io.tenure.wire.RaftMessage.Answer;
 import io.tenure.wire.RaftMessage.ContentCase;
+import io.tenure.wire.RaftMessage.FormerEntries;
 import io.tenure.wire.RaftMessage.Probe;
 import io.tenure.wire.RaftMessage.Reply;
 import java.io.IOException;
@@ -59,6 +60,7 @@ final class RunningReplica {
   private final ForgetfulPair forgetfulPair;
   private final OrderlyStop orderlyStop;
   private final SilentVoters silence;
+  private final LogLender lender;
   private final Replay replay = new Replay();
   private Voter voter;
   private LeaderDuties leadership;
@@ -95,6 +97,7 @@ final class RunningReplica {
     this.refillMarker = new RefillMarker(context.folder(), standing().log(), engine::aside);
     context.incarnations().begin(System.currentTimeMillis());
     this.gate = new RestartGate(context.self(), nonce, placement.get(), testimony());
+    this.lender = new LogLender(engine);
     this.loneSurvivor = new LoneSurvivor(context.self());
     this.forgetfulPair = new ForgetfulPair(context.self());
     this.orderlyStop = new OrderlyStop(context.self());
@@ -130,14 +133,22 @@ final class RunningReplica {
         }
       }
       case CHECKPOINT -> engine.transfers.receive(peer, message.getCheckpoint());
-      case FORMER_ENTRIES ->
-          LentEntries.take(engine, message.getFormerEntries(), committedIndex())
-              .ifPresent(
-                  it -> context.send(peer, RaftMessage.newBuilder().setFormerEntriesDeclined(it)));
+      case FORMER_ENTRIES -> {
+        if (LentEntries.needsDisk(message.getFormerEntries())) {
+          engine.aside(() -> borrow(peer, message.getFormerEntries()));
+        } else {
+          borrow(peer, message.getFormerEntries());
+        }
+      }
       case FORMER_ENTRIES_DECLINED ->
           engine.formerLog.declinedBy(sender, message.getFormerEntriesDeclined());
       case CONTENT_NOT_SET -> {}
     }
+  }
+
+  private void borrow(String peer, FormerEntries lent) {
+    LentEntries.take(engine, lent, committedIndex())
+        .ifPresent(it -> context.send(peer, RaftMessage.newBuilder().setFormerEntriesDeclined(it)));
   }
 
   private boolean heeds(ReplicaId sender, RaftMessage message) {
@@ -333,6 +344,7 @@ final class RunningReplica {
       }
       if (!engine.raft.knowsLeader()) {
         addGivenUp(probe);
+        gate.loanToAskOf(peer).ifPresent(probe::setLoan);
       } else if (engine.raft.leads() && leadership != null) {
         addAbsences(probe);
       }
@@ -376,6 +388,9 @@ final class RunningReplica {
     if (probe.getGivenUpCount() > 0 && gate.mayStand()) {
       List<ReplicaId> givenUp = probe.getGivenUpList().stream().map(ReplicaId::parse).toList();
       standBeside(new Survivor(peer, Position.of(probe.getLogEnd()), givenUp));
+    }
+    if (probe.hasLoan()) {
+      lender.asked(probe.getLoan());
     }
     if (probe.hasAbsences() && !engine.raft.leads()) {
       noteAbsences(probe.getAbsences());

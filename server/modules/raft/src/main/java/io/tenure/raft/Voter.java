@@ -40,7 +40,7 @@ final class Voter {
     this.raft = engine.raft;
     this.gate = gate;
     this.committed = committed;
-    this.copy = new BeforeVouchCopy(engine);
+    this.copy = new BeforeVouchCopy(engine, placement);
     this.placement = placement;
     this.self = engine.context.shared().node();
     this.electionTimer = new ElectionTimer(engine.electionNanos, rank(self) == 0, now());

@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Only a and b have some writes. Then b is emptied, and an operator vouches for it all the same.
@@ -120,6 +122,47 @@ class FalseVouchTest extends GroupTestBase {
     group.start("a");
 
     group.awaitAllSavedOn("a");
+    assertCopyHas(lost);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bothSidesWereVouchedFor_theLoserKeepsACopy(boolean isSentACheckpoint) throws IOException {
+    group.write("a", 1);
+    group.awaitAllSavedOn("b", "c");
+    group.stop("a", "b");
+    group.start("a");
+    group.awaitWaitingFor("a", "from b,");
+    group.vouch("a");
+    group.write(group.awaitLeader("a"), 3);
+    List<String> lost = List.copyOf(group.saved);
+    group.stop("a", "c");
+    Folders.delete(group.folder("a").resolve("meta").resolve("committed"));
+    Folders.delete(group.folder("a").resolve("table"));
+    group.wipe("c");
+    group.start("b", "c");
+    for (String node : List.of("b", "c")) {
+      group.awaitWaitingFor(node, "from a,");
+      group.vouch(node);
+    }
+    group.saved.subList(1, group.saved.size()).clear();
+    group.write(group.awaitLeader("b"), 6);
+    if (isSentACheckpoint) {
+      group.writePastCheckpoints("b", 6);
+    }
+    // Its log may be the higher one, so it could otherwise win.
+    group.network.tamper(
+        message ->
+            message instanceof RaftMessage raft
+                    && raft.getCall().getKind() == RaftMessage.Call.Kind.PRE_VOTE
+                    && raft.getCall().getPrevious().getIndex() < group.saved.size()
+                ? raft.toBuilder().clearCall().build()
+                : message);
+
+    group.start("a");
+
+    group.awaitAllSavedOn("a");
+    group.network.tamper(message -> message);
     assertCopyHas(lost);
   }
 

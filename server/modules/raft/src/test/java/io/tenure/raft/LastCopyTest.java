@@ -55,19 +55,30 @@ class LastCopyTest extends GroupTestBase {
     group.awaitAllSavedOn("c", "b", "a");
   }
 
-  /** Expected to fail: see journal/bugs/bad-entry-before-a-new-term-hides-the-rest.md. */
   @Test
-  void lastEntryOfATermWasDamagedUnderAnEarlierRelease_theRestIsLent_expectedToFail()
-      throws IOException {
+  void lastEntryOfATermWasDamagedUnderAnEarlierRelease_theRestIsLent() throws IOException {
     beginATermWhereTheLogOfCEnds();
     group.stop("a", "b");
     group.wipe("b");
     damageTheLastEntryOfCOnA();
-    for (Path file : Folders.list(group.folder("a").resolve("meta"))) {
-      if (file.getFileName().toString().contains("follows-term")) {
-        Files.delete(file);
-      }
-    }
+    deleteNotesOfTermsOnA();
+
+    group.start("a", "b", "c");
+
+    group.awaitAllSavedOn("c", "b", "a");
+  }
+
+  /** Expected to fail: see journal/bugs/bad-entry-before-a-new-term-hides-the-rest.md. */
+  @Test
+  void lastEntryOfATermWasWipedOutUnderAnEarlierRelease_theRestIsLent_expectedToFail()
+      throws IOException {
+    beginATermWhereTheLogOfCEnds();
+    group.stop("a", "b");
+    group.wipe("b");
+    Path ofC = Folders.list(group.folder("c").resolve("log")).getLast();
+    Path ofA = group.folder("a").resolve("log").resolve(ofC.getFileName());
+    Files.write(ofA, new byte[(int) Files.size(ofC)], StandardOpenOption.WRITE);
+    deleteNotesOfTermsOnA();
 
     group.start("a", "b", "c");
 
@@ -252,6 +263,14 @@ class LastCopyTest extends GroupTestBase {
     group.network.rejoin("a");
     group.awaitLeader("a");
     writeWithoutC(3);
+  }
+
+  private void deleteNotesOfTermsOnA() throws IOException {
+    for (Path file : Folders.list(group.folder("a").resolve("meta"))) {
+      if (file.getFileName().toString().contains("follows-term")) {
+        Files.delete(file);
+      }
+    }
   }
 
   private void damageTheLastEntryOfCOnA() throws IOException {

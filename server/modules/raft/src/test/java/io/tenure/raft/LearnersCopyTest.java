@@ -35,12 +35,20 @@ class LearnersCopyTest extends GroupTestBase {
     group.vouch("b");
 
     group.awaitWaitingFor("b", "d has entries up to index");
+  }
+
+  @Test
+  void theLogOfAVoterMeetsTheLearners_itIsLentTheRest() {
     group.network.rejoin("c");
+    group.start("a");
+
+    group.awaitAllSavedOn("a", "b", "c", "d");
   }
 
   @Test
   void theLearnersFolderIsCopiedToAVoter_nothingIsLost() throws IOException {
     group.stop("b", "d");
+    group.network.rejoin("c");
     Folders.delete(group.folder("b"));
     copy(group.folder("d"), group.folder("b"));
 
@@ -52,6 +60,7 @@ class LearnersCopyTest extends GroupTestBase {
   @Test
   void theLearnerIsStopped_aFurtherWordGoesOnWithoutItsCopy() {
     group.stop("d");
+    group.network.rejoin("c");
     group.awaitWaitingFor("b", "./tenure vouch again");
 
     group.vouch("b");

@@ -87,7 +87,7 @@ public final class Outline {
    * The last entry that this log may share with one that has this entry. Terms never fall along a
    * log, so all entries of a higher term are ruled out at once.
    */
-  Position lastThatMayMatch(Position theirs) {
+  public Position lastThatMayMatch(Position theirs) {
     long low = 0;
     long high = Math.min(theirs.index(), lastIndex);
     while (low < high) {

@@ -98,12 +98,6 @@ final class ProbeRound {
     return quorum.isEmpty() ? lenders() : quorum;
   }
 
-  /** Whether a quorum may have committed entries that are on none of the voters' disks we know. */
-  boolean isAQuorumSilentOrEmptied() {
-    Position highest = highestAmongVoters();
-    return !quorumOf(voter -> !says(voter, it -> !it.mayHaveLostMoreThan(highest))).isEmpty();
-  }
-
   /**
    * Those that have set a log aside which is higher than every voter's. Such a log may have the
    * only entry that makes its replica a voter.
@@ -141,11 +135,24 @@ final class ProbeRound {
 
   /**
    * Only voters' copies count toward a commit. A learner may hold entries that every voter has
-   * lost, and it can neither pass them on nor stand, so a floor that it set could never be reached.
-   * Beside a {@link ForgetfulPair}, every possible voter can stand, and counts as a voter here.
+   * lost, and it cannot stand, so a floor that it set could never be reached. Beside a {@link
+   * ForgetfulPair}, every possible voter can stand, and counts as a voter here.
    */
   Position highestAmongVoters() {
-    return highestAmong(hasForgetfulPair() ? votersByLogOrMap() : voters());
+    return highestVoter().getValue().standing().log();
+  }
+
+  /** Who has the log that is {@link #highestAmongVoters}. This replica wins a tie. */
+  Map.Entry<ReplicaId, Testimony> highestVoter() {
+    return (hasForgetfulPair() ? votersByLogOrMap() : voters())
+        .filter(this::hasHeard)
+        .map(replica -> Map.entry(replica, heard.get(replica)))
+        .reduce(
+            Map.entry(self, own),
+            (one, other) ->
+                one.getValue().standing().log().isBelow(other.getValue().standing().log())
+                    ? other
+                    : one);
   }
 
   /**
@@ -212,13 +219,6 @@ final class ProbeRound {
   private boolean hasForgetfulPair() {
     return highest().oldVoters().isEmpty()
         && !quorumOf(voter -> !says(voter, it -> it.memory() == Memory.COMPLETE)).isEmpty();
-  }
-
-  private Position highestAmong(Stream<ReplicaId> replicas) {
-    return replicas
-        .filter(this::hasHeard)
-        .map(replica -> heard.get(replica).standing().log())
-        .reduce(own.standing().log(), (one, other) -> one.isBelow(other) ? other : one);
   }
 
   private Stream<ReplicaId> votersByLogOrMap() {

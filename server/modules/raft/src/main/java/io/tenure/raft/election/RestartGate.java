@@ -6,8 +6,10 @@ import io.tenure.raft.Placement;
 import io.tenure.raft.ReplicaId;
 import io.tenure.raft.core.Position;
 import io.tenure.raft.election.Testimony.Hearsay;
+import io.tenure.wire.RaftMessage.Loan;
 import io.tenure.wire.Terms;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -246,6 +248,27 @@ public final class RestartGate {
     return heldBack;
   }
 
+  /**
+   * What to ask of this node, if an operator's word is waiting for its log. That goes to the voter
+   * with the highest log, which is the likeliest to meet it.
+   */
+  public Optional<Loan> loanToAskOf(String node) {
+    if (!vouched || !isProbing() || obstacle() != Obstacle.UNCOUNTED_COPY) {
+      return Optional.empty();
+    }
+    Map.Entry<ReplicaId, Testimony> borrower = round.highestVoter();
+    return copies
+        .highestToWaitFor(round)
+        .filter(copy -> copy.holder().node().equals(node))
+        .map(
+            _ ->
+                Loan.newBuilder()
+                    .setBorrower(borrower.getKey().toString())
+                    .setLogEnd(borrower.getValue().standing().log().toLogEnd())
+                    .setCommittedIndex(borrower.getValue().committedIndex())
+                    .build());
+  }
+
   /** The peers that an operator has given up, for as long as this replica is below its floor. */
   public List<ReplicaId> givenUp() {
     return admitted && isProbing()
@@ -384,9 +407,10 @@ public final class RestartGate {
 
   private String describe(UncountedCopies.Copy copy) {
     String waiting =
-        "Not going on, because %s has entries up to index %d that no voter has, and cannot pass them"
+        "Not going on, because %s has entries up to index %d that no voter has. If this lasts, it"
                 .formatted(copy.holder().node(), copy.log().index())
-            + " on. To keep them, copy its folder of this group to a voter: see docs/failures.md.";
+            + " cannot pass them on. To keep them, copy its folder of this group to a voter: see"
+            + " docs/failures.md.";
     return copy.isSilentAt(probesThisRound)
         ? waiting + " That node is silent now. To lose them, run ./tenure vouch again."
         : waiting + " To lose them, stop that node, and vouch again once this asks for it.";

@@ -10,10 +10,11 @@ import java.util.TreeMap;
 /**
  * Keeps an operator's word from giving up writes that some replica is known to have.
  *
- * <p>A learner cannot pass its log on, and nor can a replica that is in neither set of a joint
+ * <p>A learner cannot be elected, and nor can a replica that is in neither set of a joint
  * configuration. So their logs do not count toward the floor of a {@link RestartGate}. If such a
- * log may have acknowledged entries beyond that floor, the word waits. The operator can then copy
- * that log to a voter's disk, or stop its node and give it up with a further word.
+ * log goes beyond that floor, the word waits until its holder has lent the rest to a voter. If the
+ * logs do not meet, the operator can copy that log to a voter's disk, or stop its node and give it
+ * up with a further word.
  *
  * <p>This keeps each peer's last answer in one round of probes. Unlike {@link ProbeRound}, it keeps
  * that while the peer restarts, since the copy is still on its disk.
@@ -31,10 +32,6 @@ final class UncountedCopies {
     boolean isSilentAt(int probe) {
       return probe - heardAtProbe > PATIENCE_PROBES;
     }
-
-    private boolean knowsOfCommitsBeyond(Position floor) {
-      return testimony.committedIndex() > floor.index() || testimony.committedTerm() > floor.term();
-    }
   }
 
   private final Map<ReplicaId, Copy> copies = new TreeMap<>();
@@ -44,16 +41,13 @@ final class UncountedCopies {
   }
 
   /**
-   * The highest log that may have acknowledged entries which no voter has. A learner is often a few
-   * entries ahead when a leader dies. Those were not committed if every quorum has a voter that
-   * answers with its disk, since the operator's word is that such disks are current.
+   * The highest log that is above every voter's. Its last entries may never have been committed,
+   * but a voter's old disk would look just the same.
    */
   Optional<Copy> highestToWaitFor(ProbeRound round) {
     Position floor = round.highestAmongVoters();
-    boolean mayBeCommitted = round.isAQuorumSilentOrEmptied();
     return copies.values().stream()
         .filter(copy -> floor.isBelow(copy.log()))
-        .filter(copy -> mayBeCommitted || copy.knowsOfCommitsBeyond(floor))
         .max(Comparator.comparing(Copy::log));
   }
 

@@ -13,6 +13,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
@@ -58,6 +60,43 @@ public record LogRecord(Entry entry, int sizeBytes) {
   }
 
   /**
+   * Where a bad record of this entry ends, by the length of its data. Empty if its fields do not
+   * show that.
+   */
+  static OptionalLong endByFields(byte[] bytes, int at, long index) {
+    int fields = at + LEAST_BYTES;
+    var in = CodedInputStream.newInstance(bytes, fields, bytes.length - fields);
+    try {
+      boolean hasIndex = false;
+      for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+        int field = WireFormat.getTagFieldNumber(tag);
+        if (field == INDEX_FIELD) {
+          hasIndex = in.readInt64() == index;
+        } else if (field == DATA_FIELD && hasIndex) {
+          long dataBytes = Integer.toUnsignedLong(in.readRawVarint32());
+          return OptionalLong.of(dataBytes + fields + in.getTotalBytesRead());
+        } else if (field >= DATA_FIELD || !in.skipField(tag)) {
+          break;
+        }
+      }
+    } catch (IOException _) {
+      // The damage is in the fields.
+    }
+    return OptionalLong.empty();
+  }
+
+  /** The checksum that the record between these offsets names, and its own if that is another. */
+  static List<Integer> checksumsOf(byte[] bytes, int from, int to) {
+    int named = ByteBuffer.wrap(bytes).getInt(from + Integer.BYTES);
+    return Stream.of(named, checksumOf(bytes, from, to)).distinct().toList();
+  }
+
+  /** It covers the entry's index, term and data. */
+  public static int checksumOf(Entry entry) {
+    return ByteBuffer.wrap(encode(entry)).getInt(Integer.BYTES);
+  }
+
+  /**
    * Null unless a sound record comes next, within so many bytes.
    *
    * @param in must support marks
@@ -86,7 +125,7 @@ public record LogRecord(Entry entry, int sizeBytes) {
   static LogRecord decode(byte[] record) {
     if (record.length == 0
         || claimedBytes(record, 0) != record.length
-        || ByteBuffer.wrap(record).getInt(Integer.BYTES) != checksumOf(record)) {
+        || ByteBuffer.wrap(record).getInt(Integer.BYTES) != checksumOf(record, 0, record.length)) {
       return null;
     }
     try {
@@ -124,9 +163,9 @@ public record LogRecord(Entry entry, int sizeBytes) {
     return Entry.naming(Voters.parse(new Voters(voters, oldVoters).toBytes()), index, term);
   }
 
-  private static int checksumOf(byte[] record) {
+  private static int checksumOf(byte[] bytes, int from, int to) {
     var crc = new CRC32C();
-    crc.update(record, HEADER_BYTES, record.length - HEADER_BYTES);
+    crc.update(bytes, from + HEADER_BYTES, to - from - HEADER_BYTES);
     return (int) crc.getValue();
   }
 }

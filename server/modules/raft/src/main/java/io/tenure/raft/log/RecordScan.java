@@ -6,14 +6,19 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /** Reads the records of consecutive entries from a file, and says what lies behind them. */
 final class RecordScan implements Closeable {
-  /** Where a record begins, and which one it is. */
-  record Start(int offset, long index) {
+  /**
+   * Where a record begins, and which one it is.
+   *
+   * @param precedingChecksums see {@link Stretch#precedingChecksums}
+   */
+  record Start(int offset, long index, List<Integer> precedingChecksums) {
     static Start ofFile(long firstIndex) {
-      return new Start(0, firstIndex);
+      return new Start(0, firstIndex, List.of());
     }
   }
 
@@ -21,6 +26,7 @@ final class RecordScan implements Closeable {
   private final long fileBytes;
   private final InputStream in;
   private long nextIndex;
+  private long lastTerm;
   private int endOffset;
 
   RecordScan(Path path, Start start) throws IOException {
@@ -49,6 +55,7 @@ final class RecordScan implements Closeable {
       return null;
     }
     nextIndex++;
+    lastTerm = record.entry().term();
     endOffset += record.sizeBytes();
     return record;
   }
@@ -64,13 +71,9 @@ final class RecordScan implements Closeable {
     try (InputStream file = openAt(endOffset)) {
       rest = file.readAllBytes();
     }
-    for (int at = 0; at < rest.length; at++) {
-      LogRecord record = LogRecord.at(rest, at);
-      if (record != null && record.entry().index() > nextIndex) {
-        return Optional.of(new Start(endOffset + at, record.entry().index()));
-      }
-    }
-    return Optional.empty();
+    return new RecordSearch(rest)
+        .firstSound(nextIndex, lastTerm)
+        .map(it -> new Start(endOffset + it.offset(), it.index(), it.precedingChecksums()));
   }
 
   @Override

@@ -18,8 +18,10 @@ import java.util.TreeMap;
 public final class SetAsideLog implements Closeable {
   private final NavigableMap<Long, Segment> segments = new TreeMap<>();
   private final PrecedingTerms precedingTerms;
+  private final List<Integer> precedingChecksums;
 
-  private SetAsideLog(PrecedingTerms precedingTerms) {
+  private SetAsideLog(PrecedingTerms precedingTerms, List<Integer> precedingChecksums) {
+    this.precedingChecksums = precedingChecksums;
     this.precedingTerms = precedingTerms;
   }
 
@@ -38,7 +40,7 @@ public final class SetAsideLog implements Closeable {
   /** Reads one of the stretches that a survey has found. */
   public static SetAsideLog open(Stretch stretch, PrecedingTerms precedingTerms)
       throws IOException {
-    var log = new SetAsideLog(precedingTerms);
+    var log = new SetAsideLog(precedingTerms, stretch.precedingChecksums());
     try {
       for (Stretch.Part part : stretch.parts) {
         Segment empty = log.segments.put(part.start().index(), Segment.of(part));
@@ -99,6 +101,11 @@ public final class SetAsideLog implements Closeable {
     return index > 0 && index == firstIndex() - 1
         ? precedingTerms.before(index + 1, termAt(index + 1))
         : termAt(index);
+  }
+
+  /** They can also meet there if the peer's entry has one of these checksums. */
+  public List<Integer> checksumsToMatchAt(long index) {
+    return index == firstIndex() - 1 ? precedingChecksums : List.of();
   }
 
   /**

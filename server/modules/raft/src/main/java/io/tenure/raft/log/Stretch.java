@@ -49,6 +49,14 @@ public final class Stretch {
     return firstIndex;
   }
 
+  /**
+   * If the bad record before its first could be measured: the checksum that this names, and that of
+   * its bytes. One of them is the lost entry's, unless the damage has hit both.
+   */
+  List<Integer> precedingChecksums() {
+    return parts.isEmpty() ? List.of() : parts.getFirst().start().precedingChecksums();
+  }
+
   public long lastIndex() {
     return lastIndex;
   }

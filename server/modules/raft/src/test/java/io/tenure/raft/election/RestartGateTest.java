@@ -653,18 +653,24 @@ class RestartGateTest {
 
   /** The leader a is gone for good, and b has restarted. */
   @ParameterizedTest
-  @CsvSource({"10, true", "11, false"})
-  void aLearnerIsAheadOfTwoVotersThatHaveTheirDisks_aWordWaitsOnlyForEntriesKnownToBeCommitted(
-      long committedIndex, boolean goesOn) {
+  @CsvSource({"10", "11"})
+  void aLearnerIsAheadOfTwoVotersThatHaveTheirDisks_aWordWaitsUntilItHasLentItsEntries(
+      long committedIndex) {
     gate = start("b", WITH_LEARNER, standing(2, 2, 10, "abc", ""));
     hear("c", restarted(standing(2, 2, 10, "abc", "")));
     Standing ofD = standing(2, 2, 20, "abc", "");
     hear("d", new Testimony(ofD, Memory.COMPLETE, committedIndex, Map.of()));
 
+    assertThat(gate.loanToAskOf("d")).isEmpty();
+
     vouch();
     probeUntilOverdue();
 
-    assertThat(gate.isAdmitted()).isEqualTo(goesOn);
+    assertThat(gate.isAdmitted()).isFalse();
+    assertThat(gate.loanToAskOf("c")).isEmpty();
+    assertThat(gate.loanToAskOf("d").orElseThrow().getBorrower()).isEqualTo("b");
+    gate.update(WITH_LEARNER, restarted(ofD));
+    assertThat(gate.isAdmitted()).isTrue();
   }
 
   private void vouchBesideTheOnlyCopy(Placement placement, Testimony ofD) {
