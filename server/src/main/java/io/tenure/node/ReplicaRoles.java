@@ -30,6 +30,7 @@ import io.tenure.wire.NodeInfo;
 import io.tenure.wire.ReplicaTrouble;
 import io.tenure.wire.Report;
 import io.tenure.wire.ScrubReport;
+import io.tenure.wire.Terms;
 import io.tenure.wire.Timeouts;
 import io.tenure.wire.Vitals;
 import java.nio.file.Path;
@@ -166,7 +167,7 @@ final class ReplicaRoles {
                 group.getLeaving(),
                 ReplicaNumbers.of(group),
                 group.getLastReplicaNumber(),
-                group.getRoundedTerm(),
+                Math.max(group.getRoundedTerm(), group.getFollowedTerm()),
                 timeouts);
         Machine.Factory machines =
             StampedMachine.around(
@@ -223,7 +224,7 @@ final class ReplicaRoles {
                     .setGroup(led.group())
                     .addAllVoters(led.voters())
                     .setRevision(led.revision())
-                    .setVouchedTerm(led.roundedTerm() == 0 ? 0 : led.term())
+                    .setVouchedTerm(led.term() < Terms.FIRST_FOLLOWED ? 0 : led.term())
                     .build())
         .map(shares::addTo)
         .toList();

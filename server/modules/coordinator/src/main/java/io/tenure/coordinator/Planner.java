@@ -34,7 +34,6 @@ import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Report;
 import io.tenure.wire.Role;
-import io.tenure.wire.Terms;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -181,10 +180,7 @@ public final class Planner {
     }
     Set<Integer> sound = new HashSet<>();
     for (Group.Builder group : map.getGroupsBuilderList()) {
-      long term = vouchedTerms.getOrDefault(group.getId(), 0L);
-      if (Terms.rounded(term) > group.getRoundedTerm()) {
-        group.setRoundedTerm(term);
-      }
+      MappedTerms.note(group, vouchedTerms.getOrDefault(group.getId(), 0L), map.getFormat());
       if (isAsMapped.getOrDefault(group.getId(), false)) {
         ReplicaNumbers.update(group.setFounded(true).clearLeaving().clearArriving());
         if (group.getMembersList().stream().allMatch(workforce::isAlive)) {

@@ -130,6 +130,30 @@ class CoordinatorTest {
   }
 
   @Test
+  void quorumHasRestartedHundredsOfTimes_theMapShowsNoVouchUntilThereIsOne() {
+    lead(FIRST);
+    run(1);
+    maps.put("a", version(1));
+
+    for (long term = 200_000; term < 520_000; term += 5005) {
+      reportTerm(term);
+    }
+    assertThat(published.getLast().getGroups(0).getRoundedTerm()).isZero();
+
+    reportTerm(1_600_000);
+    assertThat(published.getLast().getGroups(0).getRoundedTerm()).isEqualTo(1_600_000);
+  }
+
+  private void reportTerm(long term) {
+    var led = Report.Led.newBuilder().setGroup(Layout.MAP_GROUP).setVouchedTerm(term);
+    var report = Report.newBuilder().setNode(info("a")).setMapVersion(1).addLed(led.addVoters("a"));
+    for (int i = 0; i < 8; i++) {
+      coordinator.receive(Address.member("a"), Reports.newBuilder().addReports(report).build());
+      loop.runFor(250);
+    }
+  }
+
+  @Test
   void leaderIsDeposedWithAWishInHand_itDoesNotCarryItOutWhenItNextLeads() {
     lead(FIRST);
     run(2);

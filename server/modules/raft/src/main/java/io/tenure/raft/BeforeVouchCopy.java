@@ -5,8 +5,8 @@ import io.tenure.kv.Folders;
 import io.tenure.raft.core.Calls.Checked;
 import io.tenure.raft.core.Entry;
 import io.tenure.raft.core.Position;
-import io.tenure.raft.election.RestartGate;
 import io.tenure.wire.RaftMessage.Call;
+import io.tenure.wire.Terms;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -53,7 +53,7 @@ final class BeforeVouchCopy {
     Position last = engine.raft.log().end();
     if (last.index() == 0
         || last.term() == leaderTerm
-        || !RestartGate.wasVouchedForBetween(0, leaderTerm)) {
+        || !Terms.wasVouchedForBetween(0, leaderTerm)) {
       settledTerm = leaderTerm;
       return true;
     }
@@ -78,8 +78,7 @@ final class BeforeVouchCopy {
    */
   private boolean mayReplaceEntriesAtAWord(Checked fromLeader, Position last) {
     LongPredicate isBeforeAVouch =
-        index ->
-            RestartGate.wasVouchedForBetween(engine.termAt(index), fromLeader.call().getTerm());
+        index -> Terms.wasVouchedForBetween(engine.termAt(index), fromLeader.call().getTerm());
     if (fromLeader.call().getKind() != Call.Kind.INSTALL_CHECKPOINT) {
       Optional<Entry> first = fromLeader.entries().stream().filter(this::conflicts).findFirst();
       return first.isPresent() && isBeforeAVouch.test(first.get().index() - 1);

@@ -1,9 +1,9 @@
 package io.tenure.raft;
 
 import io.tenure.kv.Folders;
-import io.tenure.raft.election.RestartGate;
 import io.tenure.raft.log.LogSurvey;
 import io.tenure.raft.log.NodeLog;
+import io.tenure.wire.Terms;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
@@ -167,7 +167,7 @@ record ReplicaFolders(Path root) {
 
   /** No leader has compared such a log with its own, so it may be the only copy of some writes. */
   private void keepIfItMissedAVouch(Path folder, long roundedTerm) throws IOException {
-    if (RestartGate.wasVouchedForBetween(0, roundedTerm)
+    if (Terms.wasVouchedForBetween(0, roundedTerm)
         && Folders.exists(folder.resolve("log"))
         && LogSurvey.of(folder.resolve("log")).lastTerm().stream()
             .anyMatch(term -> term < roundedTerm)) {

@@ -1,6 +1,7 @@
 package io.tenure.raft;
 
 import io.tenure.raft.snapshot.CheckpointSchedule;
+import io.tenure.raft.snapshot.LogRetention;
 import java.util.Map;
 import java.util.Optional;
 
@@ -21,6 +22,14 @@ record Insides(Engine engine) {
 
   long checkpoints() {
     return engine.context.checkpoints().get();
+  }
+
+  /** The entry after which it would rather keep its log than send a peer its table. */
+  long keepsLogAfterIndex() {
+    LogRetention retention = engine.checkpointer.retention;
+    synchronized (retention) {
+      return Internals.field(retention, "leastSavedIndex");
+    }
   }
 
   boolean isCheckpointDueOrUnderWay() {

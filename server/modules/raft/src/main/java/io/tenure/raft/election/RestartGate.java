@@ -137,12 +137,6 @@ public final class RestartGate {
     update(placement, own);
   }
 
-  /** Whether the later of two terms shows the skip that an operator's word causes. */
-  public static boolean wasVouchedForBetween(long earlierTerm, long laterTerm) {
-    // The skip began at a term that may have been somewhat below the earlier one.
-    return laterTerm - earlierTerm > Terms.SKIPPED_BY_VOUCH / 2;
-  }
-
   /** Notes what the map and this replica itself now say. */
   public void update(Placement placement, Testimony own) {
     this.placement = placement;

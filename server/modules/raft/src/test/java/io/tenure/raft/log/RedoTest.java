@@ -19,8 +19,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,6 +99,54 @@ class RedoTest {
 
       assertThat(entriesIn(crashed, 1, 6)).isEqualTo(one.entries);
     }
+  }
+
+  @Test
+  void thePowerFailsInALargeWrite_anyOfItsBlocksArrive_theLogKeepsWhatWasAcknowledged()
+      throws IOException {
+    Path before = crash();
+    one.write(1, 100_000, SIZE, 300_000);
+    Path after = crash();
+    one.log.completeFiles();
+    Path completed = crash();
+    var random = new Random(1);
+
+    for (int i = 0; i < 20; i++) {
+      Path torn = tear(before, after, random);
+      List<Entry> found = entriesIn(torn, 1, 6);
+      assertThat(found)
+          .hasSizeGreaterThanOrEqualTo(6)
+          .isEqualTo(one.entries.subList(0, found.size()));
+      assertThat(entriesIn(torn, 2, 6)).isEqualTo(two.entries);
+
+      assertThat(entriesIn(tear(after, completed, random), 1, 9)).isEqualTo(one.entries);
+    }
+  }
+
+  /** The later files, of which some blocks are still as in the earlier ones, or zero. */
+  private Path tear(Path earlier, Path later, Random random) throws IOException {
+    int blockBytes = 4096;
+    Path torn = Files.createTempDirectory(root, "torn").resolve("groups");
+    int oneIn = 1 + random.nextInt(100);
+    try (Stream<Path> files = Files.walk(later)) {
+      for (Path file : files.toList()) {
+        Path copy = Files.copy(file, torn.resolve(later.relativize(file)));
+        Path old = earlier.resolve(later.relativize(file));
+        if (Files.isRegularFile(file)) {
+          byte[] bytes = Files.readAllBytes(file);
+          byte[] oldBytes =
+              Arrays.copyOf(
+                  Files.exists(old) ? Files.readAllBytes(old) : new byte[0], bytes.length);
+          for (int at = 0; at < bytes.length; at += blockBytes) {
+            if (random.nextInt(oneIn) == 0) {
+              System.arraycopy(oldBytes, at, bytes, at, Math.min(blockBytes, bytes.length - at));
+            }
+          }
+          Files.write(copy, bytes);
+        }
+      }
+    }
+    return torn;
   }
 
   @Test

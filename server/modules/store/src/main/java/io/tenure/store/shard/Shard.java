@@ -57,7 +57,6 @@ import io.tenure.wire.Question;
 import io.tenure.wire.Roster;
 import io.tenure.wire.ShardEntry;
 import io.tenure.wire.TenancyRecord;
-import io.tenure.wire.Terms;
 import io.tenure.wire.Timeouts;
 import io.tenure.wire.WakeUpResult;
 import io.tenure.wire.WhoLeads;
@@ -434,7 +433,7 @@ public final class Shard implements Machine {
               Answer.newBuilder()
                   .setTenancy(ledger.tenancies.open(host, command.getOpen()))
                   .setTenancyMillis(command.getOpen().getLengthMillis())
-                  .setRoundedTerm(Terms.rounded(leadership.term()));
+                  .setRoundedTerm(ledger.history.roundedTermOf(leadership.term()));
           answers.add(() -> leadership.answer(Address.host(host), command.getQuestion(), answer));
         }
         case END -> {

@@ -7,6 +7,7 @@ import io.tenure.wire.Batch;
 import io.tenure.wire.Change;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
+import io.tenure.wire.Formats;
 import io.tenure.wire.HistoryPosition;
 import io.tenure.wire.HistoryRow;
 import io.tenure.wire.HistoryState;
@@ -86,7 +87,30 @@ public final class History {
         .build();
   }
 
+  /** What this term of the shard's is rounded to. It changes when an operator has vouched. */
+  public long roundedTermOf(long term) {
+    long followed = state.getFollowedTerm();
+    return followed == 0 || Terms.wasVouchedForBetween(followed, term)
+        ? Terms.rounded(term)
+        : state.getRoundedFollowedTerm();
+  }
+
+  private void followTermOf(ShardEntry entry) {
+    long term = entry.getTerm();
+    if (term >= Terms.FIRST_FOLLOWED
+        && term > state.getFollowedTerm()
+        && entry.getFormat() >= Formats.SIXTH) {
+      state =
+          state.toBuilder()
+              .setFollowedTerm(term)
+              .setRoundedFollowedTerm(roundedTermOf(term))
+              .build();
+      table.put(Rows.history(), state.toByteArray());
+    }
+  }
+
   public void beginEntry(ShardEntry entry) {
+    followTermOf(entry);
     if (!entry.hasHistory() && state.getSince() == 0) {
       return;
     }
@@ -97,7 +121,7 @@ public final class History {
     lastRow = state.getLast().getRow();
     allBytes = state.getLast().getBytes();
     mostBytes = entry.getHistory().getMostBytes();
-    long roundedTerm = Terms.rounded(entry.getTerm());
+    long roundedTerm = roundedTermOf(entry.getTerm());
     if (!entry.hasHistory()) {
       beginAfresh();
       next.clearSince();
