@@ -38,7 +38,7 @@ A replica's files now get half a megabyte at a time, so it matters little how th
 | written directly over an old file | 386; 472 | 3.2; 2.9 |
 
 The first way costs about 0.5 µs a request more than the last, and needs no padding. So the files are back in the form that every release has written. Spare files, generations, packing and the second form of record are gone, and the upgrade changes no log.
-One thing went with the generations: as in those releases, a search for sound records behind a damaged one could take a user's data for a record.
+One thing went with the generations: as in those releases, a search for sound records behind a damaged one could take a user's data for a record. [That search has since been replaced](bugs/search-takes-users-data-for-a-record.md).
 
 ## The design
 

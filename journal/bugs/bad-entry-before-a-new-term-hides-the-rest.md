@@ -26,14 +26,20 @@ These were weighed, and not built.
 
 - Taking the term of the sound entry before the bad one is a guess. The bad entry may be the only one of a leader between the two, and the peer's entry may be the one that it replaced.
 - Reading the term from the bad record is a guess too, since the checksum does not say which bytes are wrong.
-- The bad record's checksum could be compared with the peer's entry. That needs a new message, and fails when the damage takes the record's header, as a lost sector does.
+
+## Logs without notes
+
+An entry that was damaged under 0.3.0 or earlier has no note. So the lender also sends the checksum that the bad record names, and that of its bytes. A borrower whose own entry has one of them holds the very entry that was lost, since the checksum covers the index and the term. It reads that entry from its disk to find out.
 
 ## What is left
 
-An entry that was damaged before this release first started on its log has no note, unless a file begins just after it. If it is the last of a term, and no other disk has the next entry, the group waits, and `vouch` loses the later entries. Restore a disk or a backup then.
+Nothing of the entry may be left: a sector has taken its record's start, or d105f5d5 has cut the log just behind it. If it was the last of a term, and no other disk has the next entry, the group waits, and `vouch` loses the later entries.
+
+The disks cannot decide this in general. Let the peer's log end with entry 10 of term 3, and the other begin with entry 11 of term 5. The lost entry 10 may be the peer's. Or it is one of term 4 that replaced the peer's, and then joining the logs would make a history that never was.
+Only a peer that knows its entry to be committed could tell, and we do not rely on that, since those releases skipped no terms at a `vouch`.
 
 ## Tests
 
 `LastCopyTest.lastEntryOfATermIsDamaged_theThirdEndsWithThatOne_andIsLentTheRest` fails without the fix. So do the cases of `RaftLogTest` for terms that rise within an append or a file, for an earlier release's log, and for an entry that has replaced another.
 The script `recovery/bad-entry-before-a-new-term-hides-the-rest` runs it on real nodes.
-`LastCopyTest.lastEntryOfATermWasDamagedUnderAnEarlierRelease_theRestIsLent_expectedToFail` shows what is left.
+`LastCopyTest.lastEntryOfATermWasDamagedUnderAnEarlierRelease_theRestIsLent` needs the checksums, and `…WasWipedOutUnderAnEarlierRelease_theRestIsLent_expectedToFail` shows what is left.

@@ -32,6 +32,9 @@ Its log is still sound in those last two cases, and a peer that is behind may ha
 If both holders have cut their logs beyond the third's last entry, the entries in between are only in the files that were damaged. No replica can read those writes any more, so this is outside
 [assumption 2](../../docs/guarantees.md#assumptions). Parts of both damaged tables may still be sound, but nothing pieces a table together from two. The group waits for one of the disks, or for `vouch`. A log reaches back by at least one interval between checkpoints, 128 MiB by default.
 
+No rule can mend this in general. Let a write between the third's end and the start of both logs have put a value into the block that is bad in both tables. Two runs that differ only in that value leave the same sound bytes on all three disks, so no recovery is right for both.
+If the two tables are bad in different rows, those could be pieced together. Each table was merged at other times and stands at another entry, so that would have to go object by object, with each one's leases, keys and messages. It has not been built.
+
 We weighed two more copies. Checkpoints that share no files with the table would double each shard's disk and the writing of its table, and the same damage to twice as many files would end in the same way.
 A log that is never cut while a replica is away fills both disks in a long outage.
 

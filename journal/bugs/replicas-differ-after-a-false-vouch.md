@@ -26,9 +26,20 @@ A replica whose seat was given away meanwhile is retired before it hears from an
 A retired replica whose last entry is from before such a skip renames its folder to `before-vouch-…` instead of deleting it.
 A `vouch` that only lowers the floor of a replica that is already let in gives entries up as well, and now skips terms too.
 
+## A vouch on both sides
+
+If an operator had vouched on both sides of a partition, the two last terms could be too close to show it, and no copy was made. Now the skip is counted from the entry at which the logs part, which is from before both words.
+A checkpoint does not show where that is, so the oldest entry of the replica's log stands in for it. A replica also keeps its files if its last term is below the one in the map, by however little.
+`FalseVouchTest.bothSidesWereVouchedFor_…` shows it, for an append and for a checkpoint.
+
 ## What is open
 
-- If an operator has vouched on both sides of a partition, their terms may be too close to show it, and no copy is made. A replica still stops if it can prove a loss.
+After a `vouch` on both sides, the loser can still keep no copy if its last term is not below the map's, and one of these holds:
+
+- It is retired before it meets the other side's leader.
+- It has cut its log beyond its own `vouch`, and is sent a checkpoint by a leader whose term is near its own.
+
+To tell these from an ordinary replica, each would have to keep and exchange a list of its group's skips, through checkpoints too. That has not been built. A replica still stops if it can prove a loss.
 
 ## Cost
 

@@ -35,13 +35,21 @@ We did not let these replicas stand as a newcomer does. In a joint configuration
 Using the copy is manual work. And beside a silent or emptied quorum, the learner's last entries may never have been committed. Nobody can tell, so the operator must still copy them or give them up.
 A dead learner is replaced only once its partition has a leader. The operator in the schedules does neither, so a seed that got there would report no progress.
 
+## A learner that is merely ahead
+
+The first fix left a case open. A learner is often a few entries ahead when a leader dies, and the gate believed the operator that the voters' disks were current. An old disk looks just the same, so a false word lost writes that a running store had. To wait for a manual copy would have kept a true word from ending the wait.
+
+Now the word waits for any higher log, and asks its holder to lend the rest to the voter with the highest log (`LogLender`). That voter takes the entries like those of [a former log](damaged-tables-discard-sound-logs.md), as a late append. The two conditions above are gone, which is what the model had assumed all along.
+The loan begins only after a `vouch`. Without one, it could hide that two disks are old, and the group would go on although later writes are missing.
+
+It costs a true word a few round trips. The manual copy remains for logs that do not meet, and for a learner that still runs 0.4.0, which lends nothing.
+
+`LearnerBesideAnOldDiskTest` and `LearnersCopyTest.theLogOfAVoterMeetsTheLearners_…` show it. The three cases of `moves.pml` with `VOUCH_FOR_A_COPY` hold with the loan as a further step.
+
 ## What cannot be fixed
 
-- A store that has not answered since the gate began to wait is a silent peer, and `vouch` is the word to go on without those.
-- A learner is often a few entries ahead when a leader dies. If the voters answer with their disks, and the learner knows of no commit beyond those, the gate believes the operator that the disks are current.
-  An old disk looks just the same. To wait here would keep a true word from ending the wait after the loss of a region.
-
-In both cases the replica keeps its files when it meets the new leader, as after any false word.
+A store that does not answer may have the only copy, or nothing. The replicas that do answer are in the same state in both cases. So any rule either waits for that store for good, or can lose what it has.
+The gate waits, and `vouch --give-up` is the operator's order to stop waiting for that very store. It keeps its files when it meets the new leader, as after any false word.
 
 ## A bug of the instructions
 
