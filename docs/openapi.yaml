@@ -216,12 +216,15 @@ paths:
         - {name: field, in: query, description: Only this field., schema: {type: string}}
         - {name: key, in: query, description: "With a field: only this key of a map, or index of a log.", schema: {type: string}}
         - {name: copy, in: query, description: Show the second copy that this shard keeps instead., schema: {type: integer, minimum: 1}}
+        - {name: database, in: query, description: "With a copy: give its SQLite file instead. It is `all`, or the number of a part of 16 MiB, from 1.", schema: {type: string}}
         - {name: from, in: query, description: The "next" of the page before., schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
       responses:
         "200":
           description: Committed entries only. There are none for a name that was never written.
           content:
+            application/octet-stream:
+              schema: {type: string, format: binary}
             application/json:
               schema:
                 type: object

@@ -1,10 +1,12 @@
 package io.tenure.simulation;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.admin.Envoy;
+import io.tenure.admin.SecondCopysDatabase.Part;
 import io.tenure.admin.StateSelection;
 import io.tenure.api.Alarm;
 import io.tenure.api.DurableMap;
@@ -32,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,7 +43,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @ValueSource(longs = {1, 2, 3})
 class SecondCopiesTest {
-  private static final String OBJECT = "notes/x";
   private static final int DIRECTORY = 1;
   private static final int HOME = 2;
   private static final int FAR = 3;
@@ -67,13 +69,30 @@ class SecondCopiesTest {
     }
   }
 
+  /** Each write but the first adds 12 MB. */
+  public static final class Scans extends DurableObject {
+    public Scans() {
+      sql().migrate(1, "CREATE TABLE scans (note TEXT, picture BLOB)");
+    }
+
+    public void write(String note) {
+      for (int i = 0; i < (note.equals("first") ? 1 : 12); i++) {
+        sql()
+            .execute(
+                "INSERT INTO scans SELECT ? || ' scan ' || (count(*) + 10), randomblob(1000000) FROM scans",
+                note);
+      }
+    }
+  }
+
   private final Workbench bench;
   private final SimCluster cluster;
   private final List<Message> heard = new ArrayList<>();
   private long lastId;
+  private String object = "notes/x";
 
   SecondCopiesTest(long seed) {
-    bench = new Workbench(SimCluster.FIRST_SEED_WITH_TRANSFERS + seed, Notes.class);
+    bench = new Workbench(SimCluster.FIRST_SEED_WITH_TRANSFERS + seed, Notes.class, Scans.class);
     cluster = bench.cluster;
     cluster.checksLeases = false;
     cluster.groups.forEach(group -> group.dropsWork = false);
@@ -82,7 +101,7 @@ class SecondCopiesTest {
     listen();
     bench.world.runFor(5000);
     ask(DIRECTORY, Question.newBuilder().setCreateHome(HOME));
-    bench.call(OBJECT, "write", Map.of("note", "first"));
+    bench.call(object, "write", Map.of("note", "first"));
   }
 
   @Test
@@ -91,7 +110,7 @@ class SecondCopiesTest {
 
     upgrade();
 
-    assertThat(secondCopies()).containsExactly(OBJECT);
+    assertThat(secondCopies()).containsExactly(object);
     assertThat(writeAt(STRAY).getMovedTo()).isEqualTo(HOME);
     cluster.network.tap = heard::add;
     bench.world.runFor(120_000);
@@ -115,7 +134,7 @@ class SecondCopiesTest {
     cluster.network.loses = _ -> false;
     bench.world.runFor(10_000);
 
-    assertThat(secondCopies()).containsExactly(OBJECT);
+    assertThat(secondCopies()).containsExactly(object);
     assertThat(commitsOfTheCopy()).isEqualTo(commits);
     assertOriginalServes();
   }
@@ -145,7 +164,7 @@ class SecondCopiesTest {
         it ->
             it instanceof Question question
                 && question.hasConfirmMap()
-                && !question.getObject().equals(OBJECT);
+                && !question.getObject().equals(object);
 
     upgrade();
 
@@ -167,7 +186,7 @@ class SecondCopiesTest {
     assertThat(heard)
         .isNotEmpty()
         .noneMatch(it -> it instanceof Reply reply && reply.getStatus() == Status.OK);
-    assertThat(secondCopies()).containsExactly(OBJECT);
+    assertThat(secondCopies()).containsExactly(object);
   }
 
   @Test
@@ -177,7 +196,7 @@ class SecondCopiesTest {
     cluster.stores.forEach(bench::restart);
     bench.world.runFor(10_000);
 
-    assertThat(secondCopies()).containsExactly(OBJECT);
+    assertThat(secondCopies()).containsExactly(object);
     assertThat(copyIn(STRAY)).contains("second").doesNotContain("first");
     assertThat(discard(HOME)).isEqualTo(Code.NOT_FOUND);
     assertThat(discard(STRAY)).isEqualTo(Code.OK);
@@ -187,6 +206,27 @@ class SecondCopiesTest {
     assertThat(secondCopies()).isEmpty();
     assertThat(writeAt(STRAY).getMovedTo()).isEqualTo(HOME);
     assertOriginalServes();
+  }
+
+  @Test
+  void theCopyHasADatabase_anOperatorGetsItsFile_inParts() {
+    object = "scans/x";
+    ask(DIRECTORY, Question.newBuilder().setCreateHome(HOME));
+    bench.call(object, "write", Map.of("note", "first"));
+    fork();
+    assertThat(writeAt(STRAY).getStatus()).isEqualTo(Status.OK);
+    upgrade();
+
+    Part first = databaseIn(STRAY, 1);
+    String file = first.bytes().concat(databaseIn(STRAY, 2).bytes()).toString(ISO_8859_1);
+
+    assertThat(first.parts()).isEqualTo(2);
+    assertThat(file.startsWith("SQLite format 3")).isTrue();
+    int pagesByItsHeader = first.bytes().asReadOnlyByteBuffer().getInt(28);
+    assertThat(file.length()).isEqualTo(pagesByItsHeader * 4096);
+    assertThat(IntStream.range(10, 34)).allMatch(row -> file.contains("second scan " + row));
+    assertThat(file.contains("first scan")).isFalse();
+    assertThat(databaseIn(HOME, 1).parts()).isZero();
   }
 
   @Test
@@ -217,7 +257,7 @@ class SecondCopiesTest {
     transfer(2, STRAY, HOME);
 
     assertThat(statusAt(STRAY).getShareIsAt()).isEqualTo(HOME);
-    assertThat(secondCopies()).containsExactly(OBJECT);
+    assertThat(secondCopies()).containsExactly(object);
     assertThat(copyIn(HOME)).contains("second");
     assertThat(writeAt(HOME).getMovedTo()).isEqualTo(FAR);
   }
@@ -246,7 +286,7 @@ class SecondCopiesTest {
     new SimBackup(bench.world, cluster).takeAndRead(pages -> pages.forEach(backup::note));
     bench.world.runFor(20_000);
 
-    assertThat(backup.forked.warnings()).singleElement().asString().contains(OBJECT, "shard 4");
+    assertThat(backup.forked.warnings()).singleElement().asString().contains(object, "shard 4");
   }
 
   @Test
@@ -297,7 +337,7 @@ class SecondCopiesTest {
   }
 
   private void assertOriginalServes() {
-    assertThat(bench.call(OBJECT, "all", Map.of())).hasToString("[\"first\"]");
+    assertThat(bench.call(object, "all", Map.of())).hasToString("[\"first\"]");
   }
 
   private long commitsOfTheCopy() {
@@ -312,22 +352,32 @@ class SecondCopiesTest {
   }
 
   private String copyIn(int shard) {
-    SimNode edge = cluster.edges.getFirst();
-    Address address = Address.member(edge.id());
-    var envoy = new Envoy(cluster.context(edge, address), Optional::empty);
-    edge.mailboxes.put(address.mailbox(), envoy);
-    var page = envoy.secondCopy(OBJECT, shard, StateSelection.ALL, 100);
+    var page = envoy().secondCopy(object, shard, StateSelection.ALL, 100);
     bench.world.runFor(4000);
     return page.resultNow().entries().toString();
   }
 
+  private Part databaseIn(int shard, int number) {
+    var part = envoy().databaseOfSecondCopy(object, shard, number);
+    bench.world.runFor(4000);
+    return part.resultNow();
+  }
+
+  private Envoy envoy() {
+    SimNode edge = cluster.edges.getFirst();
+    Address address = Address.member(edge.id());
+    var envoy = new Envoy(cluster.context(edge, address), Optional::empty);
+    edge.mailboxes.put(address.mailbox(), envoy);
+    return envoy;
+  }
+
   private Code discard(int shard) {
     return await(
-        then -> cluster.laneOf(cluster.edges.getFirst()).discardSecondCopy(OBJECT, shard, then));
+        then -> cluster.laneOf(cluster.edges.getFirst()).discardSecondCopy(object, shard, then));
   }
 
   private Code moveHome() {
-    return await(then -> cluster.laneOf(cluster.edges.getFirst()).move(OBJECT, "a", then));
+    return await(then -> cluster.laneOf(cluster.edges.getFirst()).move(object, "a", then));
   }
 
   private Code await(Consumer<Consumer<Result>> request) {
@@ -365,7 +415,7 @@ class SecondCopiesTest {
 
   private Answer ask(int group, Question.Builder question) {
     Address leader = Address.replica(cluster.groups.get(group - 1).leader().id(), group);
-    cluster.network.outbox(PROBE).send(leader, question.setId(++lastId).setObject(OBJECT).build());
+    cluster.network.outbox(PROBE).send(leader, question.setId(++lastId).setObject(object).build());
     return awaitOne(Answer.class);
   }
 
@@ -376,11 +426,11 @@ class SecondCopiesTest {
   }
 
   private void sendWrite(int shard) {
-    Call.Builder call = Call.newBuilder().setId(++lastId).setObject(OBJECT).setShard(shard);
+    Call.Builder call = Call.newBuilder().setId(++lastId).setObject(object).setShard(shard);
     call.setChosen(true)
         .setMethod("write")
         .setArguments(ByteString.copyFromUtf8("{\"note\":\"second\"}"));
-    Address host = Address.host(cluster.layout.crew(shard).ownerOf(OBJECT).orElseThrow());
+    Address host = Address.host(cluster.layout.crew(shard).ownerOf(object).orElseThrow());
     cluster.network.outbox(PROBE).send(host, call.build());
   }
 

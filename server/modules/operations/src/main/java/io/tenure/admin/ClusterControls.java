@@ -39,6 +39,10 @@ public interface ClusterControls {
   CompletableFuture<StateReader.StatePage> secondCopy(
       String object, int shard, StateSelection wanted, int limit);
 
+  /** One part of that copy's database, counted from 1. */
+  CompletableFuture<SecondCopysDatabase.Part> databaseOfSecondCopy(
+      String object, int shard, int part);
+
   /** What the object's code has logged after a position. Fails if no replica answers in time. */
   CompletableFuture<LogReader.LogPage> log(String object, LogPosition after);
 

@@ -116,6 +116,14 @@ public final class Envoy implements ClusterControls, Receiver {
   }
 
   @Override
+  public CompletableFuture<SecondCopysDatabase.Part> databaseOfSecondCopy(
+      String object, int shard, int part) {
+    var done = new CompletableFuture<SecondCopysDatabase.Part>();
+    askShards(done, () -> stateReader.readDatabaseOfSecondCopy(object, shard, part, done));
+    return done;
+  }
+
+  @Override
   public CompletableFuture<LogReader.LogPage> log(String object, LogPosition after) {
     var done = new CompletableFuture<LogReader.LogPage>();
     askShards(

@@ -35,7 +35,7 @@ public final class StateReader {
    */
   public record StatePage(List<StateEntry> entries, String next) {}
 
-  private static final long VERDICT_POLL_NANOS = Duration.ofMillis(50).toNanos();
+  static final long VERDICT_POLL_NANOS = Duration.ofMillis(50).toNanos();
 
   private final Context context;
   private final GroupClient groupClient;
@@ -72,6 +72,15 @@ public final class StateReader {
       new Reading(object, shard, /* isOfSecondCopy= */ true, limit, done).load(wanted);
     } else {
       done.complete(new StatePage(List.of(), null));
+    }
+  }
+
+  void readDatabaseOfSecondCopy(
+      String object, int shard, int part, CompletableFuture<SecondCopysDatabase.Part> done) {
+    if (context.layout().isOrWasShard(shard)) {
+      new SecondCopysDatabase(context.loop(), groupClient, object, shard, done).read(part);
+    } else {
+      done.complete(SecondCopysDatabase.Part.NONE);
     }
   }
 

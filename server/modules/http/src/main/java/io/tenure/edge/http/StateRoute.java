@@ -3,6 +3,7 @@ package io.tenure.edge.http;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.admin.ClusterControls;
+import io.tenure.admin.SecondCopysDatabase;
 import io.tenure.admin.StateSelection;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
@@ -23,6 +24,9 @@ final class StateRoute {
 
   static CompletableFuture<EncodedResponse> serve(
       String object, Map<String, String> query, NodeControls node) throws Refusal {
+    if (query.containsKey("database")) {
+      return serveDatabase(object, query, node);
+    }
     String from = query.getOrDefault("from", "");
     if (from.length() % 2 != 0 || from.startsWith("ff") || !from.matches("[0-9a-f]*")) {
       throw Refusal.badRequest("'from' is the 'next' of the page before");
@@ -33,6 +37,36 @@ final class StateRoute {
         query.containsKey("copy")
             ? clusterOf(node).secondCopy(object, shardOfCopy(query), wanted, limit)
             : clusterOf(node).state(object, wanted, limit));
+  }
+
+  /** A second copy's SQLite file, whole if it is small, and otherwise one part of it. */
+  private static CompletableFuture<EncodedResponse> serveDatabase(
+      String object, Map<String, String> query, NodeControls node) throws Refusal {
+    String wanted = query.get("database");
+    if (!wanted.matches("all|[1-9][0-9]{0,4}") || query.size() > 2) {
+      throw Refusal.badRequest(
+          "'database' is 'all' or the number of a part, and takes only 'copy'");
+    }
+    boolean isWhole = wanted.equals("all");
+    int number = isWhole ? 1 : Integer.parseInt(wanted);
+    int shard = shardOfCopy(query);
+    return orUnavailable(
+        clusterOf(node)
+            .databaseOfSecondCopy(object, shard, number)
+            .thenApply(part -> responseWith(part, number, isWhole)));
+  }
+
+  private static EncodedResponse responseWith(
+      SecondCopysDatabase.Part part, int number, boolean isWhole) {
+    if (part.parts() == 0) {
+      return Responses.of(
+          Result.refusal(Code.NOT_FOUND, "that shard keeps no second copy with a database"));
+    } else if (number > part.parts() || (isWhole && part.parts() > 1)) {
+      String advice = "the database has the parts 1 to %d: ask for each, and join them in order";
+      return Responses.of(Result.refusal(Code.BAD_REQUEST, advice.formatted(part.parts())));
+    }
+    return EncodedResponse.of(
+        EncodedResponse.firstLines(200, "application/octet-stream"), part.bytes());
   }
 
   static int shardOfCopy(Map<String, String> query) throws Refusal {
@@ -83,8 +117,12 @@ final class StateRoute {
   }
 
   private static CompletableFuture<EncodedResponse> responseTo(CompletableFuture<?> page) {
-    return page.thenApply(Responses::json)
-        .exceptionally(
-            _ -> Responses.of(Result.refusal(Code.UNAVAILABLE, "no replica answered in time")));
+    return orUnavailable(page.thenApply(Responses::json));
+  }
+
+  private static CompletableFuture<EncodedResponse> orUnavailable(
+      CompletableFuture<EncodedResponse> response) {
+    return response.exceptionally(
+        _ -> Responses.of(Result.refusal(Code.UNAVAILABLE, "no replica answered in time")));
   }
 }

@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -40,12 +39,7 @@ public final class SqliteFile implements AutoCloseable {
 
   private final Path path;
   private final FileChannel file;
-  private final byte[] content = new byte[PageDiff.PAGE_BYTES];
-  private Schema schema = Schema.NONE;
-  private int pages;
-
-  /** The page whose rows are being added, or 0. */
-  private int page;
+  private final PageAssembler assembler = new PageAssembler(this::writeAt);
 
   /** The file must not exist. */
   public SqliteFile(Path path) throws IOException {
@@ -59,29 +53,7 @@ public final class SqliteFile implements AutoCloseable {
 
   /** The rows must come in the order of their keys. */
   public void add(ByteString key, ByteString value) throws IOException {
-    if (key.equals(SqlKeys.HEAD)) {
-      pages = value.asReadOnlyByteBuffer().slice().getInt(Long.BYTES);
-      return;
-    } else if (key.equals(SqlKeys.SCHEMA)) {
-      schema = Schema.decode(value);
-      return;
-    }
-    int itsPage = key.asReadOnlyByteBuffer().slice().getInt(1);
-    if (itsPage != page) {
-      endPage();
-      page = itsPage;
-    }
-    if (page > 0) {
-      byte[] row = value.toByteArray();
-      PageRows.apply(row, 0, row.length, SqlKeys.isStaged(key), schema, content);
-    }
-  }
-
-  private void endPage() throws IOException {
-    if (page > 0 && page <= pages) {
-      writeAt((page - 1L) * PageDiff.PAGE_BYTES, content);
-    }
-    Arrays.fill(content, (byte) 0);
+    assembler.add(key, value);
   }
 
   private void writeAt(long position, byte[] bytes) throws IOException {
@@ -92,8 +64,9 @@ public final class SqliteFile implements AutoCloseable {
    * Completes the file. Returns what {@link #read} needs beside it: its hash and its migrations.
    */
   public ByteString finish() throws IOException {
-    endPage();
-    long bytes = (long) pages * PageDiff.PAGE_BYTES;
+    assembler.endPage();
+    long bytes = assembler.fileBytes();
+    Schema schema = assembler.schema();
     if (file.size() < bytes) {
       writeAt(bytes - 1, new byte[1]);
     }
@@ -104,7 +77,7 @@ public final class SqliteFile implements AutoCloseable {
   }
 
   public int migrations() {
-    return schema.version();
+    return assembler.schema().version();
   }
 
   @Override
