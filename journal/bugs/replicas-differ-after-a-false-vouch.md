@@ -39,7 +39,7 @@ After a `vouch` on both sides, the loser can still keep no copy if its last term
 - It is retired before it meets the other side's leader.
 - It has cut its log beyond its own `vouch`, and is sent a checkpoint by a leader whose term is near its own.
 
-To tell these from an ordinary replica, each would have to keep and exchange a list of its group's skips, through checkpoints too. That has not been built. A replica still stops if it can prove a loss.
+To tell these from an ordinary replica, each would have to keep and exchange a list of its group's skips, through checkpoints too. That has not been built, and `FalseVouchTest.theLoserOfTwoVouches…_expectedToFail` shows the first case. A replica still stops if it can prove a loss.
 
 ## Cost
 

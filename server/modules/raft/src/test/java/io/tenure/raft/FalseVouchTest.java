@@ -1,5 +1,6 @@
 package io.tenure.raft;
 
+import io.tenure.wire.Terms;
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -206,6 +207,22 @@ class FalseVouchTest extends GroupTestBase {
     group.awaitAllSavedOn("c");
 
     assertThat(logsKeptByRetiring("c")).isEmpty();
+  }
+
+  /** Expected to fail: see journal/bugs/replicas-differ-after-a-false-vouch.md. */
+  @Test
+  void theLoserOfTwoVouchesHasTheHigherTerm_andIsRetired_itsFilesAreKept_expectedToFail()
+      throws IOException {
+    writeWithoutC();
+    group.network.isolate("a");
+    goOnWithoutA();
+    long winnersTerm = group.status("b").term() - Terms.SKIPPED_BY_VOUCH / 10;
+    Path disk = group.folder("b").getParent();
+    group.stop("b");
+
+    new ReplicaFolders(disk).retire(new ReplicaFolders.Key(group.id, 0), winnersTerm);
+
+    assertThat(Folders.list(disk)).noneMatch(it -> Files.exists(it.resolve("log")));
   }
 
   private List<Path> logsKeptByRetiring(String node) throws IOException {
