@@ -41,7 +41,8 @@ class ErasureTest {
   private static final Duration KEY_WINDOW = Duration.ofSeconds(5);
 
   private final Path folder = Clusters.emptyFolder("erasure-commands");
-  private final Path app = TestJars.write(folder.resolve("patient.jar"), Map.of(), Patient.class);
+  private final Path app =
+      TestJars.write(folder.resolve("patient.jar"), Map.of(), Patient.class, Ward.class);
   private final Name ann = new Name("patient", "ann/1 + x");
   private final Name bob = new Name("patient", "bob");
   @AutoClose private Cluster cluster;
@@ -79,9 +80,13 @@ class ErasureTest {
     cluster.restartTheDead();
     Patience.await("the returning store scrubbed")
         .atMost(DEADLINE)
-        .until(() -> found(GONE, away), List::isEmpty);
+        .untilAsserted(
+            () -> {
+              assertThat(found(GONE, away)).isEmpty();
+              assertThat(operator.status().get("problems").toString())
+                  .doesNotContain("erase-within");
+            });
     cluster.nodes().forEach(node -> assertThat(found(KEPT, node)).isNotEmpty());
-    assertThat(operator.status().get("problems").toString()).doesNotContain("erase-within");
     try (Socket socket = edge().openAfter(ann, 0)) {
       assertHello(socket, 0);
       assertJson(socket.nextInFeed(), "{\"t\": \"reset\", \"seq\": 1}");
@@ -174,17 +179,16 @@ class ErasureTest {
     start();
     List<Name> both = List.of(ann, bob);
     both.forEach(it -> edge().insist(with(GONE, it, "admit")));
-    both.forEach(it -> edge().insist(with(GONE, it, "consult")));
+    both.forEach(it -> edge().insist(with(GONE, it, "queue")));
     Call erase =
         Call.of("POST", "/v1/admin/erasures")
             .withBody(
                 "{\"id\": \"one\", \"objects\": [\"patient/%s\", \"patient/bob\"]}"
                     .formatted(ann.name()))
             .withKey("unused");
-    edge().insist(with("", ann, "consult"));
-    edge().insist(with("", bob, "consult"));
     assertThat(edge().insist(erase).value().get("unfinished")).hasSize(2);
     edge().insist(with(KEPT, bob, "admit"));
+    edge().insist(with("Paul", new Name("patient", "porter"), "admit"));
 
     Patience.await("the end of the messages")
         .until(() -> edge().insist(erase).value().get("unfinished").size() == 1);
@@ -192,6 +196,15 @@ class ErasureTest {
     assertJson(edge().insist(erase).value().get("writtenSince"), "[\"patient/bob\"]");
     assertThat(edge().insist(erase).value().get("empty")).isEmpty();
     assertThat(nameOf(bob)).isEqualTo(KEPT);
+  }
+
+  @Test
+  void aRawSocketIsOpen_whatItsClosingSavesIsErasedToo() {
+    start();
+    try (Socket _ = edge().openAt("/v1/raw/ward/east")) {
+      assertThat(operator.run(0, "erase", "ward/east")).contains("Deleted 1 object");
+    }
+    assertThat(found(Ward.FAREWELL + "1", cluster.node("a-node-1"))).isEmpty();
   }
 
   private String nameOf(Name patient) {
