@@ -10,6 +10,7 @@ import io.tenure.coordinator.membership.Distances;
 import io.tenure.coordinator.membership.FormatUpgrade;
 import io.tenure.coordinator.membership.OperatorKeys;
 import io.tenure.coordinator.membership.ShrunkGroups;
+import io.tenure.coordinator.membership.Silences;
 import io.tenure.coordinator.membership.Sites;
 import io.tenure.coordinator.membership.StuckReplicas;
 import io.tenure.coordinator.membership.Workforce;
@@ -95,6 +96,7 @@ public final class Planner {
     map.setFailureTimeoutMillis((int) policy.failureTimeout().toMillis());
     map.getGroupsBuilderList().forEach(ReplicaNumbers::update);
     distances.note(map, census);
+    Silences.note(map, census, policy.repairAfter());
     stuck.note(census);
     stuck
         .nodesWithFailed(present.getGroupsList())

@@ -62,6 +62,7 @@ public final class Fleet {
   private final Map<Integer, Integer> secondsMoving = new HashMap<>();
   private final Map<Integer, Long> arrivingSinceNanos = new HashMap<>();
   private Planner planner;
+  private final Map<String, Long> lastReportNanos = new HashMap<>();
   private Census census = new Census(0);
   private Layout layout;
 
@@ -107,6 +108,11 @@ public final class Fleet {
     layout = new Layout(new JurisdictionRules(layout).granting(jurisdiction));
   }
 
+  private void note(Report report) {
+    census.note(report);
+    lastReportNanos.put(report.getNode().getId(), census.nowNanos());
+  }
+
   Report lastReportOf(String id) {
     return census.freshReportOf(id).orElseThrow();
   }
@@ -116,7 +122,7 @@ public final class Fleet {
     planner = new Planner(policy);
     census = new Census(census.nowNanos());
     List<Report> reports = reports();
-    reports.subList(0, reports.size() / 2).forEach(census::note);
+    reports.subList(0, reports.size() / 2).forEach(this::note);
     plan();
   }
 
@@ -125,7 +131,7 @@ public final class Fleet {
       census.advanceTo(census.nowNanos() + Duration.ofSeconds(1).toNanos());
       groups().forEach(this::carryOutMove);
       modelShards.ifPresent(shards -> shards.carryOutOrders(layout));
-      reports().forEach(census::note);
+      reports().forEach(this::note);
       plan();
     }
   }
@@ -154,7 +160,8 @@ public final class Fleet {
     quietSeconds = 0;
     Layout before = layout;
     layout = new Layout(modelShards.isEmpty() ? next : ModelShards.numbered(next));
-    movesStarted += new Invariants(before, layout, census, policy, arrivingSinceNanos).check();
+    movesStarted +=
+        new Invariants(before, layout, census, policy, arrivingSinceNanos, lastReportNanos).check();
     groups().stream()
         .filter(group -> !group.getArriving().equals(before.group(group.getId()).getArriving()))
         .forEach(group -> arrivingSinceNanos.put(group.getId(), census.nowNanos()));

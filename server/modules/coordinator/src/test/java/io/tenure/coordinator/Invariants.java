@@ -20,7 +20,8 @@ record Invariants(
     Layout after,
     Census census,
     Policy policy,
-    Map<Integer, Long> arrivingSinceNanos) {
+    Map<Integer, Long> arrivingSinceNanos,
+    Map<String, Long> lastReportNanos) {
   /** Returns how many moves the step starts. */
   int check() {
     int started = 0;
@@ -118,11 +119,18 @@ record Invariants(
     assertThat(group.getHostsCount() > 0 || old.getHostsCount() == 0).isTrue();
     assertThat(group.getHostsList()).doesNotHaveDuplicates();
     if (group.getHindrance().isEmpty()) {
-      assertThat(group.getHostsList()).allMatch(host -> after.isServing(host) && !isGone(host));
+      assertThat(group.getHostsList())
+          .allMatch(host -> after.isServing(host) && !isKnownToBeGone(host));
     }
   }
 
+  /** Its silence under earlier coordinators counts too. */
   private boolean isGone(String node) {
+    long silenceNanos = census.nowNanos() - lastReportNanos.getOrDefault(node, census.nowNanos());
+    return silenceNanos > policy.repairAfter().toNanos() || isKnownToBeGone(node);
+  }
+
+  private boolean isKnownToBeGone(String node) {
     return census.isSilentFor(node, policy.repairAfter())
         || after.node(node).orElseThrow().getState() == NodeInfo.State.REMOVED;
   }

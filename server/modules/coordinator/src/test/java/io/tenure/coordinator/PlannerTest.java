@@ -98,6 +98,39 @@ class PlannerTest {
   }
 
   @Test
+  void whenTheLeadKeepsMoving_aStoreThatIsGoneIsStillReplaced() {
+    run(5, "a-store-1", "a-store-2", "b-store-1", "c-store-1");
+    fleet.running.remove("a-store-1");
+    fleet.movesFinish = false;
+
+    runUnderLeaders(3);
+    assertThat(moving()).isEmpty();
+    runUnderLeaders(2);
+    assertThat(moving()).extracting(Group::getLeaving).contains("a-store-1");
+  }
+
+  @Test
+  void whenASilentStoreReturnsForAMoment_theNextLeaderCountsAfresh() {
+    run(5, "a-store-1", "a-store-2", "b-store-1", "c-store-1");
+    fleet.running.remove("a-store-1");
+    run(50);
+    run(2, "a-store-1");
+    fleet.running.remove("a-store-1");
+
+    runUnderLeaders(3);
+
+    assertThat(fleet.shards()).allMatch(it -> !it.getLeaving().equals("a-store-1"));
+    assertThat(fleet.shards()).anyMatch(it -> it.getMembersList().contains("a-store-1"));
+  }
+
+  private void runUnderLeaders(int count) {
+    for (int i = 0; i < count; i++) {
+      fleet.changeCoordinator();
+      run(19);
+    }
+  }
+
+  @Test
   void whenAStoreIsRemoved_itsRepairDoesNotWait() {
     run(5, "a-store-1", "a-store-2", "b-store-1", "c-store-1");
     fleet.running.remove("a-store-1");

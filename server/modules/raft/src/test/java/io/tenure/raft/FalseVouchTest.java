@@ -1,12 +1,12 @@
 package io.tenure.raft;
 
-import io.tenure.wire.Terms;
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.kv.Folders;
 import io.tenure.raft.log.LogSurvey;
 import io.tenure.wire.RaftMessage;
+import io.tenure.wire.Terms;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

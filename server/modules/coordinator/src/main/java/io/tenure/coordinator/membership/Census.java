@@ -12,12 +12,18 @@ public final class Census {
   /** For so long a node's last report is believed. */
   static final Duration REPORT_LIFETIME = Duration.ofSeconds(3);
 
+  /** A node gets so long to find a new leader, before its earlier silence counts. */
+  private static final Duration GRACE = Duration.ofSeconds(10);
+
   private final Map<String, Report> reports = new TreeMap<>();
   private final Map<String, Long> heardNanos = new TreeMap<>();
   private final Map<String, Long> excusedNanos = new TreeMap<>();
 
   /** When each node that has been forgotten last reported. It is only shown to operators. */
   private final Map<String, Long> forgottenHeardNanos = new TreeMap<>();
+
+  /** For how long each had been silent when the census began. It is zero once it has reported. */
+  private final Map<String, Duration> inherited = new TreeMap<>();
 
   private final long startedNanos;
   private long nowNanos;
@@ -43,6 +49,7 @@ public final class Census {
     }
     reports.put(node, report);
     heardNanos.put(node, nowNanos);
+    inherited.put(node, Duration.ZERO);
     excusedNanos.remove(node);
   }
 
@@ -73,6 +80,7 @@ public final class Census {
   /** Otherwise its last report would bring a removed node back into the map. */
   void forget(String node) {
     reports.remove(node);
+    inherited.remove(node);
     Long lastHeardNanos = heardNanos.remove(node);
     if (lastHeardNanos != null) {
       forgottenHeardNanos.put(node, lastHeardNanos);
@@ -86,6 +94,17 @@ public final class Census {
 
   public boolean isSilentFor(String node, Duration silence) {
     return silenceNanos(node) > silence.toNanos();
+  }
+
+  /** Only the first word on a node counts, since later ones are this census's own. */
+  void inherit(String node, Duration earlierSilence) {
+    inherited.putIfAbsent(node, earlierSilence);
+  }
+
+  /** With its silence under earlier leaders. See {@link Silences}. */
+  Duration wholeSilence(String node) {
+    Duration own = Duration.ofNanos(silenceNanos(node));
+    return own.compareTo(GRACE) < 0 ? own : own.plus(inherited.getOrDefault(node, Duration.ZERO));
   }
 
   private long silenceNanos(String node) {

@@ -37,7 +37,7 @@ public final class Workforce {
     for (NodeInfo node : layout.map().getNodesList()) {
       String id = node.getId();
       if (node.getState() == NodeInfo.State.REMOVED
-          || census.isSilentFor(id, policy.repairAfter())) {
+          || census.wholeSilence(id).compareTo(policy.repairAfter()) > 0) {
         gone.add(id);
       } else if (census.isAlive(id)) {
         alive.add(id);
