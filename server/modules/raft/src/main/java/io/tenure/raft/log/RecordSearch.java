@@ -45,7 +45,7 @@ final class RecordSearch {
    */
   Optional<Found> firstSound(long index, long leastTerm) {
     var place = new Place(0, index);
-    for (Optional<Place> next; (next = stepOver(place)).isPresent(); place = next.get()) {
+    for (Optional<Place> next = stepOver(place); next.isPresent(); next = stepOver(place)) {
       if (next.get().offset >= bytes.length) {
         return Optional.empty();
       } else if (soundAt(next.get()) != null) {
@@ -53,6 +53,7 @@ final class RecordSearch {
         List<Integer> checksums = LogRecord.checksumsOf(bytes, (int) place.offset, offset);
         return Optional.of(new Found(offset, next.get().index, checksums));
       }
+      place = next.get();
     }
     return search(place, leastTerm).map(run -> new Found(run.start, run.first.index(), List.of()));
   }
