@@ -10,6 +10,7 @@ import io.tenure.coordinator.membership.Distances;
 import io.tenure.coordinator.membership.FormatUpgrade;
 import io.tenure.coordinator.membership.OperatorKeys;
 import io.tenure.coordinator.membership.ShrunkGroups;
+import io.tenure.coordinator.membership.Silences;
 import io.tenure.coordinator.membership.Sites;
 import io.tenure.coordinator.membership.StuckReplicas;
 import io.tenure.coordinator.membership.Workforce;
@@ -34,7 +35,6 @@ import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Report;
 import io.tenure.wire.Role;
-import io.tenure.wire.Terms;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -96,6 +96,7 @@ public final class Planner {
     map.setFailureTimeoutMillis((int) policy.failureTimeout().toMillis());
     map.getGroupsBuilderList().forEach(ReplicaNumbers::update);
     distances.note(map, census);
+    Silences.note(map, census, policy.repairAfter());
     stuck.note(census);
     stuck
         .nodesWithFailed(present.getGroupsList())
@@ -181,10 +182,7 @@ public final class Planner {
     }
     Set<Integer> sound = new HashSet<>();
     for (Group.Builder group : map.getGroupsBuilderList()) {
-      long term = vouchedTerms.getOrDefault(group.getId(), 0L);
-      if (Terms.rounded(term) > group.getRoundedTerm()) {
-        group.setRoundedTerm(term);
-      }
+      MappedTerms.note(group, vouchedTerms.getOrDefault(group.getId(), 0L), map.getFormat());
       if (isAsMapped.getOrDefault(group.getId(), false)) {
         ReplicaNumbers.update(group.setFounded(true).clearLeaving().clearArriving());
         if (group.getMembersList().stream().allMatch(workforce::isAlive)) {
