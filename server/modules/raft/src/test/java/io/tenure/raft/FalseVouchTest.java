@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.kv.Folders;
 import io.tenure.raft.log.LogSurvey;
 import io.tenure.wire.RaftMessage;
+import io.tenure.wire.Terms;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Only a and b have some writes. Then b is emptied, and an operator vouches for it all the same.
@@ -123,6 +126,47 @@ class FalseVouchTest extends GroupTestBase {
     assertCopyHas(lost);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bothSidesWereVouchedFor_theLoserKeepsACopy(boolean isSentACheckpoint) throws IOException {
+    group.write("a", 1);
+    group.awaitAllSavedOn("b", "c");
+    group.stop("a", "b");
+    group.start("a");
+    group.awaitWaitingFor("a", "from b,");
+    group.vouch("a");
+    group.write(group.awaitLeader("a"), 3);
+    List<String> lost = List.copyOf(group.saved);
+    group.stop("a", "c");
+    Folders.delete(group.folder("a").resolve("meta").resolve("committed"));
+    Folders.delete(group.folder("a").resolve("table"));
+    group.wipe("c");
+    group.start("b", "c");
+    for (String node : List.of("b", "c")) {
+      group.awaitWaitingFor(node, "from a,");
+      group.vouch(node);
+    }
+    group.saved.subList(1, group.saved.size()).clear();
+    group.write(group.awaitLeader("b"), 6);
+    if (isSentACheckpoint) {
+      group.writePastCheckpoints("b", 6);
+    }
+    // Its log may be the higher one, so it could otherwise win.
+    group.network.tamper(
+        message ->
+            message instanceof RaftMessage raft
+                    && raft.getCall().getKind() == RaftMessage.Call.Kind.PRE_VOTE
+                    && raft.getCall().getPrevious().getIndex() < group.saved.size()
+                ? raft.toBuilder().clearCall().build()
+                : message);
+
+    group.start("a");
+
+    group.awaitAllSavedOn("a");
+    group.network.tamper(message -> message);
+    assertCopyHas(lost);
+  }
+
   @Test
   void theHolderIsRetiredBeforeItMeetsTheNewLeader_itsFilesAreKept() throws IOException {
     writeWithoutC();
@@ -163,6 +207,22 @@ class FalseVouchTest extends GroupTestBase {
     group.awaitAllSavedOn("c");
 
     assertThat(logsKeptByRetiring("c")).isEmpty();
+  }
+
+  /** Expected to fail: see journal/bugs/replicas-differ-after-a-false-vouch.md. */
+  @Test
+  void theLoserOfTwoVouchesHasTheHigherTerm_andIsRetired_itsFilesAreKept_expectedToFail()
+      throws IOException {
+    writeWithoutC();
+    group.network.isolate("a");
+    goOnWithoutA();
+    long winnersTerm = group.status("b").term() - Terms.SKIPPED_BY_VOUCH / 10;
+    Path disk = group.folder("b").getParent();
+    group.stop("b");
+
+    new ReplicaFolders(disk).retire(new ReplicaFolders.Key(group.id, 0), winnersTerm);
+
+    assertThat(Folders.list(disk)).noneMatch(it -> Files.exists(it.resolve("log")));
   }
 
   private List<Path> logsKeptByRetiring(String node) throws IOException {

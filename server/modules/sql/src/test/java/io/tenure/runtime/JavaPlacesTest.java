@@ -178,9 +178,10 @@ class JavaPlacesTest {
           public void onB() {}
           public void pass(String kind) { %s }
         }
-        """;
+        """
+            .formatted(code);
 
-    assertThat(load(source.formatted(code)).places())
+    assertThat(load(source).places())
         .extracting(Place::name, Place::version)
         .contains(tuple("onA", first), tuple("onB", second));
   }
@@ -202,6 +203,22 @@ class JavaPlacesTest {
     assertThat(history.objectionsTo(load(source.formatted("cents", code)).places()))
         .singleElement()
         .satisfies(it -> assertThat(it.text()).contains("lost 'euros'", advice));
+  }
+
+  @Test
+  void memberOfAnAttachmentIsRetyped_itIsRefused() throws IOException {
+    String source =
+        """
+        public record Guest(%s mutedFor) {}
+        public static class Lounge extends DurableObject {
+          public Object guest(String socket) { return attachmentOf(socket, Guest.class); }
+        }
+        """;
+    var history = ShapeHistory.EMPTY.with(load(source.formatted("long")).places());
+
+    assertThat(history.objectionsTo(load(source.formatted("java.time.Duration")).places()))
+        .singleElement()
+        .satisfies(it -> assertThat(it.text()).contains("attachment in lounge", "'mutedFor'"));
   }
 
   @Test
