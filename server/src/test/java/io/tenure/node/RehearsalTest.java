@@ -17,6 +17,10 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 
 @Execution(ExecutionMode.SAME_THREAD)
 class RehearsalTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  private volatile CpuLoad cpuLoad = CpuLoad.MODERATE;
+
   @AfterEach
   void noThreadIsLeftBehind() {
     await().until(() -> !isRehearsing());
@@ -80,6 +84,42 @@ class RehearsalTest {
 
     await().atMost(Duration.ofSeconds(15)).until(() -> !warmUp.isCold());
     assertThat(isPlaying()).isFalse();
+  }
+
+  @Test
+  void coresAreFull_andNoRealCallHasCome_theRehearsalStopsAfterItsFirstRounds() {
+    var warmUp = new WarmUp(/* isWanted= */ true, Duration.ofHours(1), () -> cpuLoad);
+    var realCalls = new AtomicInteger();
+    cpuLoad = CpuLoad.FULL;
+
+    warmUp.start(() -> false, realCalls::get, List.of());
+    try {
+      await().atMost(PATIENCE).until(() -> !warmUp.isCold() && isRehearsing());
+      await().atMost(PATIENCE).during(Duration.ofSeconds(2)).until(() -> !isPlaying());
+
+      cpuLoad = CpuLoad.MODERATE;
+      await().atMost(PATIENCE).until(RehearsalTest::isPlaying);
+    } finally {
+      realCalls.set(10_000);
+    }
+  }
+
+  @Test
+  void replicasStartForLongOnFullCores_noRoundIsPlayedUntilThereIsRoom() {
+    var warmUp = new WarmUp(/* isWanted= */ true, Duration.ofHours(1), () -> cpuLoad);
+    var realCalls = new AtomicInteger();
+    cpuLoad = CpuLoad.FULL;
+
+    warmUp.start(() -> true, realCalls::get, List.of());
+    try {
+      await().atMost(PATIENCE).until(RehearsalTest::isRehearsing);
+      await().atMost(PATIENCE).during(Duration.ofSeconds(3)).until(() -> !isPlaying());
+
+      cpuLoad = CpuLoad.MODERATE;
+      await().atMost(PATIENCE).until(RehearsalTest::isPlaying);
+    } finally {
+      realCalls.set(10_000);
+    }
   }
 
   @Test
