@@ -36,6 +36,11 @@ class InstanceTimersTest {
     @Override
     protected void onText(String socket, String text) {
       unsent.add(text);
+      if (text.endsWith("when quiet")) {
+        int messages = unsent.size();
+        var _ = turnScheduler().schedule(() -> saveIfStill(messages), 5, SECONDS);
+        return;
+      }
       if (text.endsWith("put off")) {
         flushing.cancel(false);
       }
@@ -43,6 +48,16 @@ class InstanceTimersTest {
         flushing = turnScheduler().schedule(this::flush, 5, SECONDS);
       } else if (text.endsWith("hurry")) {
         turnScheduler().execute(this::flush);
+      } else if (text.endsWith("replace")) {
+        Future<?> earlier = flushing;
+        flushing = turnScheduler().schedule(this::flush, 5, SECONDS);
+        earlier.cancel(false);
+      }
+    }
+
+    private void saveIfStill(int messages) {
+      if (unsent.size() == messages) {
+        unsent.stream().filter(it -> it.startsWith("edit")).forEach(saved::append);
       }
     }
 
@@ -120,6 +135,26 @@ class InstanceTimersTest {
     writer.say("cursor").hear();
     node.node.loop.runFor(6000);
     assertThat(reader.hear()).endsWith("sent [cursor]");
+  }
+
+  @Test
+  void readerKeepsReplacingAWritersTimer_theEditIsSaved() {
+    writer.say("edit").hear();
+    for (int i = 0; i < 4; i++) {
+      reader.say("replace").hear();
+    }
+
+    assertThat(savedAfterTimers()).isEqualTo("[\"open\",\"edit\"]");
+  }
+
+  @Test
+  void readerKeepsOutdatingAWritersTimer_theEditIsSaved() {
+    writer.say("edit when quiet").hear();
+    for (int i = 0; i < 6; i++) {
+      reader.say("cursor when quiet").hear();
+    }
+
+    assertThat(savedAfterTimers()).isEqualTo("[\"open\",\"edit when quiet\"]");
   }
 
   @Test

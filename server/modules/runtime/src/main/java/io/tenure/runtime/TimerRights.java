@@ -7,8 +7,9 @@ import java.util.Set;
  * so a timer that its message sets may only use raw sockets, as the message itself.
  *
  * <p>But a library has one timer for everybody's messages, and a writer's edit in its fields must
- * be saved. So every timer that waits while a writer has a turn may <em>carry edits</em>. It may
- * write, and so may a reader's timer that is set beside it, or in place of one that may write.
+ * be saved. So every timer that waits while a writer has a turn may <em>carry edits</em>, and so
+ * may a reader's timer that is set beside such a one. They may write, as may a timer that is set in
+ * place of one that may.
  */
 final class TimerRights {
   /** A reader can cause these turns too, by joining or leaving. */
@@ -19,8 +20,14 @@ final class TimerRights {
           ObjectType.SOCKET_CLOSE_HOOK,
           ObjectType.PRESENCE_HOOK);
 
-  /** What a timer has had from the start. Timers are numbered in the order of their setting. */
-  record Right(long number, boolean mayWrite) {}
+  /** What all timers of one turn get, whether it sets them before it clears another, or after. */
+  private static final class Grant {
+    boolean mayWrite;
+    boolean carriesEdits;
+  }
+
+  /** Timers are numbered in the order of their setting. */
+  record Right(long number, boolean isConstructors, Grant grant) {}
 
   private long lastNumber;
 
@@ -32,15 +39,17 @@ final class TimerRights {
   /** How many of the waiting timers may carry edits. */
   private int carrying;
 
-  /** Those of the running turn: whether its timers may write, and whether it hands edits on. */
-  private boolean grantsWrites;
+  /** Those of the running turn: what its timers get, and whether it hands edits on. */
+  private Grant grant = new Grant();
 
   private boolean bringsEdits;
   private boolean passesEditsOn;
 
   void beginTurn(String method, Arguments arguments, boolean isReadOnly) {
     boolean isReaders = arguments.reading() == Arguments.Reading.RAW_FROM_READER;
-    grantsWrites = !isReaders || carrying > 0;
+    grant = new Grant();
+    grant.carriesEdits = isReaders && carrying > 0;
+    grant.mayWrite = !isReaders || grant.carriesEdits;
     bringsEdits =
         !isReaders
             && !isReadOnly
@@ -51,12 +60,13 @@ final class TimerRights {
 
   /** The running turn is that of this timer. Returns whether it may write. */
   boolean beginTurnOf(Right timer) {
-    grantsWrites = mayWrite(timer);
-    passesEditsOn = timer.number <= carryingThrough;
-    return grantsWrites;
+    grant.mayWrite = mayWrite(timer);
+    passesEditsOn = carriesEdits(timer);
+    return grant.mayWrite;
   }
 
   void endTurn(int waitingTimers) {
+    grant = new Grant();
     if (bringsEdits) {
       carryingThrough = lastNumber;
       carrying = waitingTimers;
@@ -67,15 +77,20 @@ final class TimerRights {
   }
 
   Right grant(boolean isConstructors) {
-    return new Right(++lastNumber, grantsWrites || isConstructors);
+    carrying += grant.carriesEdits ? 1 : 0;
+    return new Right(++lastNumber, isConstructors, grant);
   }
 
   void takeBack(Right timer) {
-    grantsWrites |= mayWrite(timer);
-    carrying -= timer.number <= carryingThrough ? 1 : 0;
+    grant.mayWrite |= mayWrite(timer);
+    carrying -= carriesEdits(timer) ? 1 : 0;
   }
 
   private boolean mayWrite(Right timer) {
-    return timer.mayWrite || timer.number <= writingThrough;
+    return timer.grant.mayWrite || timer.isConstructors || timer.number <= writingThrough;
+  }
+
+  private boolean carriesEdits(Right timer) {
+    return timer.grant.carriesEdits || timer.number <= carryingThrough;
   }
 }
