@@ -30,10 +30,11 @@ check(async () => {
   await mustOperate(a, ['restore', place, '--replace']);
   const holds = await mustOperate(a, DECLARE);
 
+  await together(NAMES.length, i => must(write(cluster.b, `${NAMES[i]}/add`, { by: 1 })));
   const { groups } = await must(cluster.admin('GET', 'status'));
   const places = await together(NAMES.length, i => must(cluster.admin('GET', `objects/${NAMES[i]}`)));
   const outside = places.filter(it => !groups.find(group => group.id === it.shard).jurisdiction);
   if (outside.length) defect(`"${holds.lastLine}" Yet ${outside.length} of ${NAMES.length} lie outside`);
-  if ((await together(NAMES.length, i => must(read(a, `${NAMES[i]}/get`)))).some(it => it !== 100)) defect('an object has lost its state');
+  if ((await together(NAMES.length, i => must(read(a, `${NAMES[i]}/get`)))).some(it => it !== 101)) defect('an object has lost its state');
   return 'all objects lie inside';
 });

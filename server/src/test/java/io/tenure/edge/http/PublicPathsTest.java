@@ -286,6 +286,26 @@ class PublicPathsTest {
   }
 
   @Test
+  void requestIsHalfDone_aForgeryThatIsJudgedByAnotherObjectDoesNotBlockIt() {
+    String order = HTTP + "/order?ask-first";
+    assertThat(till.post(order, "", KEY, SIGNED)).contains("\"retryable\":true");
+    assertThat(till.post(order, "", KEY)).startsWith("HTTP/1.1 401");
+
+    assertThat(till.post(order, "", KEY, SIGNED, "Stock: 1")).startsWith("HTTP/1.1 200");
+    assertThat(List.of(cents("x"), cents("other"))).containsExactly("101", "1");
+  }
+
+  @Test
+  void requestIsHalfDone_aForgerysRefusalShowsNoneOfItsIds() {
+    till.post(HTTP + "/order", "", KEY, SIGNED);
+
+    String refusal = till.post(HTTP + "/order", "", KEY);
+
+    assertIsBare(401, refusal);
+    assertThat(refusal).doesNotContainIgnoringCase("X-Incident");
+  }
+
+  @Test
   void refusalHasTheSameHeadersButAnotherBody_theDeliveryDrawsAnotherId() {
     String refused = till.post(HTTP + "/order", "refuse", KEY, SIGNED);
 

@@ -143,7 +143,8 @@ class WebRouteTest {
         .isEqualTo(first);
     assertThat(send("POST", DEPOT + "/hook", "a", "Idempotency-Key: k", "Signed-At: 2"))
         .startsWith(first.substring(0, first.indexOf("\r\n")))
-        .doesNotContain("x-count")
+        .doesNotContain(
+            "x-count", "x-seen", "x-caller", "x-headers", "content-disposition", "image/png")
         .endsWith("\r\n\r\n");
     assertThat(send("POST", DEPOT + "/hook", "b", "Idempotency-Key: k")).contains("key_reused");
     assertThat(send("PUT", DEPOT + "/hook", "a", "Idempotency-Key: k")).contains("key_reused");

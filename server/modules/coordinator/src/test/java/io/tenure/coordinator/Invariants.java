@@ -124,10 +124,12 @@ record Invariants(
     }
   }
 
-  /** Its silence under earlier coordinators counts too. */
+  /** Its silence under earlier coordinators counts too, once it has had time to find this one. */
   private boolean isGone(String node) {
     long silenceNanos = census.nowNanos() - lastReportNanos.getOrDefault(node, census.nowNanos());
-    return silenceNanos > policy.repairAfter().toNanos() || isKnownToBeGone(node);
+    return (silenceNanos > policy.repairAfter().toNanos()
+            && census.isSilentFor(node, Duration.ofSeconds(9)))
+        || isKnownToBeGone(node);
   }
 
   private boolean isKnownToBeGone(String node) {

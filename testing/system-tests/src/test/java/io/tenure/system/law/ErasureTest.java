@@ -77,6 +77,8 @@ class ErasureTest {
 
     assertThat(found(GONE, cluster.node("a-node-1"), cluster.node("b-node-1"))).isEmpty();
     assertThat(found(GONE, away)).isNotEmpty();
+    assertThat(operator.status().get("problems").toString())
+        .doesNotContain("a-node-1 may have deleted", "b-node-1 may have deleted");
     cluster.restartTheDead();
     Patience.await("the returning store scrubbed")
         .atMost(DEADLINE)

@@ -1,5 +1,6 @@
 package io.tenure.host.idempotency;
 
+import com.google.protobuf.ByteString;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.turn.Turn;
 import io.tenure.payload.WebAnswer;
@@ -29,6 +30,11 @@ public final class StrangersKeys {
   private static final String WITHHELD =
       "a request with this idempotency key was applied, and its response is shown only to a"
           + " repeat with the same headers, unless the key is a UUIDv7";
+
+  private static final ByteString REASON_WITHHELD =
+      ByteString.copyFromUtf8(
+          "the request failed, and its reason is not shown while one with the same idempotency key"
+              + " and other headers is half done");
 
   private StrangersKeys() {}
 
@@ -96,9 +102,22 @@ public final class StrangersKeys {
   public static Reply.Builder answerToAnotherSender(KeyRecord first) {
     return WebCalls.answerIn(first.getValue())
         .filter(answer -> first.getStatus() == Status.OK && answer.getStatus() / 100 == 2)
-        .map(answer -> WebAnswer.newBuilder().setStatus(answer.getStatus()).build())
-        .map(bare -> Replies.ok().setValue(bare.toByteString()))
+        .map(answer -> Replies.ok().setValue(statusOf(answer)))
         .orElseGet(() -> Replies.error(Status.KEY_EXPIRED, WITHHELD));
+  }
+
+  /** Takes all out of a reply that the handler's code has worded. */
+  public static void leaveOnlyTheStatus(Reply.Builder reply) {
+    reply.setValue(
+        reply.getStatus() == Status.OK
+            ? WebCalls.answerIn(reply.getValue())
+                .map(StrangersKeys::statusOf)
+                .orElse(ByteString.EMPTY)
+            : REASON_WITHHELD);
+  }
+
+  private static ByteString statusOf(WebAnswer answer) {
+    return WebAnswer.newBuilder().setStatus(answer.getStatus()).build().toByteString();
   }
 
   /** Whether the call repeats the one that has this record, but may come from somebody else. */

@@ -34,6 +34,10 @@ record Committer(Tenancy tenancy) {
   Response commit(
       Activation activation, Request request, Turn turn, KeyDraft record, Reply.Builder reply) {
     turn.numberSilentDeletion();
+    if (record != null && request.hasRandomId() && mayBeAForgedRetry(request, turn, record)) {
+      // It had to draw that sender's ids, in case it was a retry that is signed afresh.
+      StrangersKeys.leaveOnlyTheStatus(reply);
+    }
     Events events = null;
     if ((!turn.events().isEmpty() || turn.dropsEvents()) && !activation.subscribers().isEmpty()) {
       long first = turn.lastEvent() - turn.events().size() + 1;
@@ -117,11 +121,8 @@ record Committer(Tenancy tenancy) {
     Call call = request.call;
     KeyDraft record = ordinary;
     if (call.getIsKeyGuessable()) {
-      if (request.earlierAttempt().getMayHaveChangedOthers()
-          && request.calls() == null
-          && !StrangersKeys.hasApplied(ordinary.toRecord(), turn)
-          && !StrangersKeys.isOfFirstSender(request)) {
-        // It may be a stranger's, who must not end the half-done turn of the key's real sender.
+      if (mayBeAForgedRetry(request, turn, ordinary)) {
+        // A stranger must not end the half-done turn of the key's real sender.
         return null;
       }
       record = KeyDraft.of(StrangersKeys.recordOf(call, ordinary.toRecord(), turn));
@@ -145,6 +146,15 @@ record Committer(Tenancy tenancy) {
     }
     addMarker(request, keys.getMarkerKey(), record);
     return record;
+  }
+
+  /** Whether the turn has changed nothing, under a key that another sender has left half done. */
+  private static boolean mayBeAForgedRetry(Request request, Turn turn, KeyDraft ordinary) {
+    return request.call.getIsKeyGuessable()
+        && request.earlierAttempt().getMayHaveChangedOthers()
+        && (request.calls() == null || !request.calls().mayHaveChangedOthers())
+        && !StrangersKeys.hasApplied(ordinary.toRecord(), turn)
+        && !StrangersKeys.isOfFirstSender(request);
   }
 
   /** The key must never be used without its marker, so the record names that. */

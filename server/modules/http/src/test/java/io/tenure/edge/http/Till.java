@@ -31,7 +31,7 @@ public final class Till extends DurableObject {
       countAt("other");
     } else if (request.path().equals("/relay-first")) {
       object(Till.class, "third").call(Till::countAt, "other");
-    } else if (request.path().equals("/ask-first")) {
+    } else if (request.path().equals("/ask-first") || request.query().equals("ask-first")) {
       object(Till.class, "other").call(Till::cents, OptionalInt.empty());
     }
     if (!request.header("Signature").orElse("").startsWith("right")) {
