@@ -15,7 +15,7 @@ class Base {
   #total = 0n;
 
   count() {
-    this.#total++;
+    return ++this.#total;
   }
 }
 
@@ -56,7 +56,7 @@ test.for<[string, (inbox: Inbox) => unknown, boolean]>([
 test.for<[string, unknown]>([
   ["a closure", () => {}],
   ["a getter", Object.defineProperty({}, "next", { get: () => 1 })],
-  ["a large list", new Array(20_000).fill(0)],
+  ["a large list", Array.from({ length: 20_000 }, () => 0)],
   ["a promise", Promise.resolve()],
   ["a WeakMap", new WeakMap()],
   ["a hash", createHash("sha256")],

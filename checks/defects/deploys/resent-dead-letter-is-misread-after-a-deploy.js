@@ -1,7 +1,7 @@
 // A deploy that changes an effect's input is accepted while dead letters hold the old form. `dead-letters resend --all` then runs them with a wrong value, and they are gone.
 // It should be refused, as it is while such an effect is pending (--control), or the resent effect should fail again.
 const http = require('http');
-const { check, defect, control, until, say, Cluster, THREE_NODES, QUICK, operate, mustOperate, bundle, write, must, request } = require('./lib/commands');
+const { check, defect, control, until, Cluster, THREE_NODES, QUICK, operate, mustOperate, bundle, write, must, request } = require('./lib/commands');
 
 const source = currencies => `import { DurableObject, effect, Rejected } from "tenure-objects";
 enum Currency { ${currencies} }

@@ -14,7 +14,10 @@ export class Order extends DurableObject {
 
 check(async () => {
   let isPaid = false;
-  const bank = http.createServer((call, answer) => answer.writeHead((isPaid ||= call.url.startsWith('/v2')) ? 200 : 402).end());
+  const bank = http.createServer((call, answer) => {
+    isPaid ||= call.url.startsWith('/v2');
+    answer.writeHead(isPaid ? 200 : 402).end();
+  });
   await new Promise(resolve => bank.listen(0, '127.0.0.1', resolve));
   const first = await bundle(source('refund', 1)), second = await bundle(source(control ? 'refund' : 'refund2', 2));
   const { a } = await Cluster.start(THREE_NODES, { flags: [...QUICK, `--config=bank=http://127.0.0.1:${bank.address().port}`] });

@@ -1,7 +1,7 @@
 // `deploy --rollback` returns to the code of --app, although some hosts were started without --app, as the manual allows. It exits with 0, and those hosts serve nothing from then on.
 // It should exit with 1 and affect no object, as for any code that a host cannot load. With --control every host has --app.
 const { spawn } = require('child_process'), fs = require('fs');
-const { check, defect, control, say, sleep, tmp, children, Cluster, THREE_NODES, QUICK, operate, mustOperate, javaJar, write, must, show, request } = require('./lib/commands');
+const { check, defect, control, say, children, Cluster, QUICK, operate, mustOperate, javaJar, write, must, show, request } = require('./lib/commands');
 
 const source = n => `public class Till extends DurableObject { private final Cell<Long> sum = cell("sum", 0L); public String add() { return "version ${n}: " + sum.update(it -> it + 1); } }`;
 

@@ -21,7 +21,7 @@ export class Till extends DurableObject {
   }
 
   @internal
-  async book({ order }: { order: Order }) {
+  async book({ order }: { order: Order }) { // oxlint-disable-line no-unused-vars -- the second version reads it
     await new Promise((go) => setTimeout(go, 100)); // so that some messages wait
     //2 this.#received.append(order.currency ?? "nothing");
   }
