@@ -167,7 +167,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [A review of the faster call path](review-of-the-call-path.md)
 - [An older jar reads a newer jar's values](rollbacks.md)
 - [A rolling restart under load](rolling-restarts.md)
-- [The round that halves the cost of a request](round.md)
+- [The round that halves the cost of a request](round-of-0.4.0.md)
 - [Routing by share, and the planner that moves shares](routing-by-share.md)
 - [Running object code](running-object-code.md)
 - [Reads from the last saved state](saved-reads.md)

@@ -5,7 +5,7 @@
 A request of `peak` costs 02eea3b8 about 155 µs of CPU over all servers, and two rounds of tuning gained a tenth. A prototype of 2,500 lines served the same load for 52 to 57 µs.
 No single switch explains that. It keeps a call as bytes and takes it through each stage on one thread, where the product passes objects through seven kinds of thread.
 
-This file fixes what the parts of the new path must agree on. Each step has a file of its own, with what it gained by itself. [The state of the round](round.md) says which parts are built.
+This file fixes what the parts of the new path must agree on. Each step has a file of its own, with what it gained by itself. [The state of the round](round-of-0.4.0.md) says which parts are built.
 
 ## The budget
 
