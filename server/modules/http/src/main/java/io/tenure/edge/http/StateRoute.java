@@ -62,8 +62,10 @@ final class StateRoute {
       return Responses.of(
           Result.refusal(Code.NOT_FOUND, "that shard keeps no second copy with a database"));
     } else if (number > part.parts() || (isWhole && part.parts() > 1)) {
-      String advice = "the database has the parts 1 to %d: ask for each, and join them in order";
-      return Responses.of(Result.refusal(Code.BAD_REQUEST, advice.formatted(part.parts())));
+      String advice =
+          "the database has the parts 1 to %d: ask for each, and join them in order"
+              .formatted(part.parts());
+      return Responses.of(Result.refusal(Code.BAD_REQUEST, advice));
     }
     return EncodedResponse.of(
         EncodedResponse.firstLines(200, "application/octet-stream"), part.bytes());
