@@ -51,7 +51,7 @@ proctype Archiver(byte own) {
 }
 
 #ifdef ANSWER_AT_ONCE
-#define hasStopped(own) true
+#define hasStopped(own) (answered[own] != fence)
 #else
 #define hasStopped(own) (!isRunning[own] || own >= fence)
 #endif
