@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import io.tenure.backup.BackupException;
 import io.tenure.backup.BackupReader;
 import io.tenure.backup.Chunks;
 import io.tenure.backup.Scratch;
@@ -39,6 +40,7 @@ import io.tenure.wire.Report;
 import io.tenure.wire.Role;
 import io.tenure.wire.ShardEntry;
 import io.tenure.wire.StateKeys;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -323,6 +325,21 @@ final class ArchivedShard implements AutoCloseable {
       }
     }
     return texts;
+  }
+
+  void setFormat(int format) throws Exception {
+    onLoop(() -> layout = new Layout(layout.map().toBuilder().setFormat(format).build()));
+  }
+
+  /** It is 0 if that file has just been replaced. */
+  int formatOfNewestLogFile() {
+    try {
+      List<Segment> segments = new ArrayList<>();
+      files().visitSegmentsAfter(0, segments::add);
+      return files().read(segments.getLast(), Selection.NOTHING).format();
+    } catch (BackupException | IOException _) {
+      return 0;
+    }
   }
 
   ShardFiles files() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.backup.archive.ArchivedShard.Store;
 import io.tenure.backup.storage.BackupStorage;
 import io.tenure.wire.BatchResult;
+import io.tenure.wire.Formats;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -66,6 +67,21 @@ class ArchiverTest {
       } finally {
         mayArrive.complete(null);
       }
+    }
+  }
+
+  @Test
+  void theUpgradeIsNotOver_theLogsFilesHaveTheClustersFormat(@TempDir Path place) throws Exception {
+    try (var shard = new ArchivedShard(place, AMPLE_BYTES)) {
+      shard.setFormat(Formats.OLDEST_SERVED);
+      shard.elect(shard.stores.getFirst());
+      shard.write("t/ann", "<during>");
+      shard.awaitDelivery();
+      awaitThat(() -> shard.formatOfNewestLogFile() == Formats.OLDEST_SERVED);
+
+      shard.setFormat(Formats.SIXTH);
+      shard.write("t/ann", "<afterwards>");
+      awaitThat(() -> shard.formatOfNewestLogFile() == Formats.SIXTH);
     }
   }
 

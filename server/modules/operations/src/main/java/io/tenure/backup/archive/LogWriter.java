@@ -191,7 +191,10 @@ final class LogWriter {
     var segment = new Segment(term, repeats ? open.from() : from, slice.end().getTime(), 0);
     List<Change> changes = new ArrayList<>(repeats ? openChanges : List.of());
     changes.addAll(slice.changes());
-    var file = new SegmentFile(changes, keepsNoShares, known);
+    ClusterMap map = archiver.map();
+    // The required format rises first, so it covers changes that are newer than this map.
+    int format = Math.max(map.getFormat(), map.getRequiredFormat());
+    var file = new SegmentFile(format, changes, keepsNoShares, known);
     archiver.writtenBytes.add(files.write(segment, file));
     if (repeats) {
       replaced.add(open);

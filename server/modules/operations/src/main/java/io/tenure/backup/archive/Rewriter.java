@@ -119,7 +119,7 @@ record Rewriter(Archiver archiver, ShardFiles files) {
       left.add(sieve.leaveOf(change));
     }
     if (!left.equals(file.changes())) {
-      var _ = files.write(segment, new SegmentFile(left, file.keepsNoShares(), file.known()));
+      var _ = files.write(segment, file.with(left));
     }
   }
 

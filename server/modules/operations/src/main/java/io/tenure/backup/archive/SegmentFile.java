@@ -26,9 +26,11 @@ import java.util.stream.Stream;
  * hash of an object's name says which block has its changes, so finding those costs a small part of
  * reading the file.
  *
+ * @param format the one of the {@link Formats} that the cluster had. During an upgrade, nodes of
+ *     the earlier release read these files too
  * @param changes in the order of their times
  */
-record SegmentFile(List<Change> changes, boolean keepsNoShares, KnownShards known) {
+record SegmentFile(int format, List<Change> changes, boolean keepsNoShares, KnownShards known) {
   /** Before compression. */
   private static final int BLOCK_BYTES = 128 << 10;
 
@@ -43,6 +45,10 @@ record SegmentFile(List<Change> changes, boolean keepsNoShares, KnownShards know
     byte[] read(int offset, int length) throws IOException;
   }
 
+  SegmentFile with(List<Change> others) {
+    return new SegmentFile(format, others, keepsNoShares, known);
+  }
+
   long bytes() {
     return changes.stream().mapToLong(Change::getSerializedSize).sum();
   }
@@ -53,7 +59,7 @@ record SegmentFile(List<Change> changes, boolean keepsNoShares, KnownShards know
         Stream.generate(ChangeBlock::newBuilder).limit(count).toList();
     SegmentHeader.Builder header =
         SegmentHeader.newBuilder()
-            .setFormat(Formats.NEWEST)
+            .setFormat(format)
             .setName(name)
             .setKeepsNoShares(keepsNoShares)
             .setKnown(known);
@@ -124,7 +130,8 @@ record SegmentFile(List<Change> changes, boolean keepsNoShares, KnownShards know
       }
     }
     changes.sort(comparingLong(Change::getTime));
-    return new SegmentFile(changes, header.getKeepsNoShares(), header.getKnown());
+    return new SegmentFile(
+        header.getFormat(), changes, header.getKeepsNoShares(), header.getKnown());
   }
 
   private static List<Change> changesIn(String name, SegmentHeader.Block block, byte[] compressed)

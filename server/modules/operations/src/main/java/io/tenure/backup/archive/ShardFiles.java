@@ -173,6 +173,7 @@ final class ShardFiles {
                         .orElseThrow(() -> new NoSuchFileException(name)),
                 wanted);
         return new SegmentFile(
+            file.format(),
             file.changes().stream().filter(it -> it.getTime() <= segment.to()).toList(),
             file.keepsNoShares(),
             file.known());

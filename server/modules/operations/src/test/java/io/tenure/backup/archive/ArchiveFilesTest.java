@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.backup.Selection;
 import io.tenure.backup.storage.FolderStorage;
 import io.tenure.wire.Change;
+import io.tenure.wire.Formats;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -100,7 +101,9 @@ class ArchiveFilesTest {
     write(2, 0, 30, 20);
     archive
         .shard(2)
-        .write(new Segment(0, 30, 40, 0), new SegmentFile(List.of(), true, roster.known()));
+        .write(
+            new Segment(0, 30, 40, 0),
+            new SegmentFile(Formats.NEWEST, List.of(), true, roster.known()));
     roster.noteRetirement(archive.storage, 2, 45);
     roster.noteBirth(archive.storage, 3, 60);
     write(3, 60, 100, 70);
@@ -141,7 +144,8 @@ class ArchiveFilesTest {
   @Test
   void anyByteIsAlteredOrTheFileIsCut_itIsRefused() throws Exception {
     byte[] sound =
-        new SegmentFile(List.of(change("t/a", 5, 10)), false, roster.known()).encode("name");
+        new SegmentFile(Formats.NEWEST, List.of(change("t/a", 5, 10)), false, roster.known())
+            .encode("name");
     for (int i = 0; i < sound.length; i++) {
       byte[] altered = sound.clone();
       altered[i] ^= 0x10;
@@ -158,7 +162,7 @@ class ArchiveFilesTest {
   void oneObjectIsWantedOfALargeFile_littleOfItIsRead() throws Exception {
     List<Change> changes =
         LongStream.range(0, 20_000).mapToObj(it -> change("t/" + it % 5000, it, 200)).toList();
-    byte[] file = new SegmentFile(changes, false, roster.known()).encode("name");
+    byte[] file = new SegmentFile(Formats.NEWEST, changes, false, roster.known()).encode("name");
     int[] read = {0};
 
     assertThat(
@@ -183,7 +187,9 @@ class ArchiveFilesTest {
         LongStream.of(times).mapToObj(it -> change("t/" + shard, it, 10)).toList();
     archive
         .shard(shard)
-        .write(new Segment(0, from, to, 0), new SegmentFile(changes, false, roster.known()));
+        .write(
+            new Segment(0, from, to, 0),
+            new SegmentFile(Formats.NEWEST, changes, false, roster.known()));
   }
 
   private static Change change(String object, long time, int bytes) {

@@ -143,7 +143,9 @@ class RestorableMomentsTest {
   }
 
   private void writeLog(int shard, long from, long to, Change... changes) throws IOException {
-    var file = new SegmentFile(List.of(changes), /* keepsNoShares= */ false, roster.known());
+    var file =
+        new SegmentFile(
+            Formats.NEWEST, List.of(changes), /* keepsNoShares= */ false, roster.known());
     archive.shard(shard).write(new Segment(0, from, to, 0), file);
   }
 
