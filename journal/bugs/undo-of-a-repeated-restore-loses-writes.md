@@ -12,7 +12,7 @@ A tester found it.
 
 ## Fix
 
-Each object's record of a restore now has a `RestoreRun`: a hash of the command's moment and selection, and the time at which its first run began. A repeat finds those records, adopts that time, and reads the archive from there. A run that has printed its moment tells up to 16 of its objects that it has ended.
+Each object's record of a restore now has a `RestoreRun`: a hash of the command's moment and selection, and the time at which its first run began. A repeat finds those records, adopts that time, and reads the archive from there. A run that has printed its moment tells its objects that it has ended.
 
 | Option | Why not, or why |
 |---|---|
@@ -24,7 +24,7 @@ Each object's record of a restore now has a `RestoreRun`: a hash of the command'
 
 ## Cost
 
-Some 25 bytes in each restored object, one more question to each named object, and up to 16 more commits. A run whose hosts were of 0.4.0 is not taken up.
+Some 25 bytes in each restored object, one more question to each named object, and one more commit in each restored one. A run whose hosts were of 0.4.0 is not taken up.
 
 ## Test
 

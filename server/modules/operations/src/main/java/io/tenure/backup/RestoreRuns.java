@@ -21,9 +21,6 @@ import java.util.function.Predicate;
  * so that one moment undoes both.
  */
 final class RestoreRuns {
-  /** Another command may overwrite some of their records. */
-  private static final int OBJECTS_TOLD_OF_THE_END = 16;
-
   private record Trace(RestoreRun run, boolean isDecided) {}
 
   private final long command;
@@ -82,13 +79,16 @@ final class RestoreRuns {
     return traces.keySet().stream().filter(it -> test.test(traces.get(it))).collect(toSet());
   }
 
-  /** To be called once the operator has been told how to undo the run. */
+  /**
+   * To be called once the operator has been told how to undo the run. Every object hears of it,
+   * since other restores may overwrite the records of all but one.
+   */
   static void end(RestoreRun run, Set<String> objects, RestoreClient cluster)
       throws BackupException, IOException, InterruptedException {
     RestoreRequest end = RestoreRequest.newBuilder().setRun(run).build();
     Parallel.forEachUntilFailure(
-        objects.stream().limit(OBJECTS_TOLD_OF_THE_END).toList(),
-        OBJECTS_TOLD_OF_THE_END,
+        List.copyOf(objects),
+        LiveRestore.OBJECTS_AT_ONCE,
         object -> StateUpload.ask(cluster.forObject(object), end));
   }
 }

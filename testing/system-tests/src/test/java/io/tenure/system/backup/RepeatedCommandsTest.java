@@ -72,6 +72,25 @@ class RepeatedCommandsTest {
     assertThat(counters).as("the first two are undone").allMatch(it -> totalOf(it, edge) == 11);
   }
 
+  @Test
+  void aRestoreHasSucceeded_andIsUndoneForAllButOneObject_theNextRunHasItsOwnMoment()
+      throws IOException {
+    List<Name> counters = IntStream.range(0, 40).mapToObj(_ -> Name.fresh("counter")).toList();
+    List<String> names = counters.stream().map(it -> "counter/" + it.name()).toList();
+    String all = "--objects-from=" + Files.write(work.resolve("all"), names);
+    String most = "--objects-from=" + Files.write(work.resolve("most"), names.subList(0, 39));
+    addToEach(counters, 1);
+    String past = "--at=" + Instant.now();
+    addToEach(counters, 10);
+    restore("--at=" + undoIn(restore(past, all)), most);
+
+    addToEach(counters, 100);
+    String output = restore(past, all);
+    assertThat(output).doesNotContain("Taking up");
+    restore("--at=" + undoIn(output), most);
+    assertThat(counters.subList(0, 39)).allMatch(it -> totalOf(it, edge) == 111);
+  }
+
   /** Questions have no body, and pass. */
   private HttpServer proxyThatChangesOnly(Name object) throws IOException {
     var proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
