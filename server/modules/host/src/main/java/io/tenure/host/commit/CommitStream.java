@@ -60,6 +60,10 @@ public final class CommitStream {
   private final Window window = new Window(BATCH_BYTES, WINDOW_BYTES);
 
   private final Allowance allowance = new Allowance();
+
+  /** It leaves out the commits that were expected to be large, so their debt stops only them. */
+  private final Allowance smallAllowance = new Allowance();
+
   private final double targetDelayNanos;
 
   /** Like the tenancy's length, it does not follow later changes of the cluster's setting. */
@@ -71,6 +75,7 @@ public final class CommitStream {
   private LongSupplier logicalTime = () -> 0;
 
   private int openClears;
+  private int openLargeBytes;
   private boolean openIsAwaited;
   private long lastSealedNanos;
   private long lastAwaitedNanos;
@@ -151,10 +156,22 @@ public final class CommitStream {
     return open.getNumber();
   }
 
+  /** The commit that was added last had been expected to be large. */
+  public void countAsLarge(int commitBytes) {
+    if (operations.count() == 0) {
+      smallAllowance.spend(-commitBytes);
+    } else {
+      openLargeBytes += commitBytes;
+    }
+  }
+
+  /** Whether the rate that the shard allows has been used up, for large commits or for others. */
+  public boolean isOverdrawn(boolean isLarge) {
+    return (isLarge ? allowance : smallAllowance).isOverdrawn();
+  }
+
   public boolean hasRoom() {
-    if (allowance.isOverdrawn()) {
-      return false;
-    } else if (window.unanswered() < BATCH_BYTES) {
+    if (window.unanswered() < BATCH_BYTES) {
       return true;
     }
     // The window learns only from answers, and a shard that has stalled gives none.
@@ -213,6 +230,7 @@ public final class CommitStream {
   /** The shard's archive is behind, unless this is 0. */
   public void keepTo(long bytesPerSecond) {
     allowance.set(bytesPerSecond, context.nanoTime());
+    smallAllowance.set(bytesPerSecond, context.nanoTime());
   }
 
   public void keepBeat(long periodNanos) {
@@ -315,6 +333,8 @@ public final class CommitStream {
     inFlight.add(new Sent(batch, now));
     window.sent(batch.getSerializedSize());
     allowance.spend(lastBytes);
+    smallAllowance.spend(lastBytes - openLargeBytes);
+    openLargeBytes = 0;
     send(batch);
   }
 

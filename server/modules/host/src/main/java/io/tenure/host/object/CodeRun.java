@@ -76,6 +76,7 @@ final class CodeRun extends TurnTask {
   public Outcome run(long nowNanos) {
     Tenancy tenancy = runner.tenancy;
     if (!tenancy.mayStart(expectedBytes, nowNanos)
+        || (!request.isReadOnly() && tenancy.isPaced(expectedBytes))
         || request.isExpired(nowNanos)
         || !room.tryToRaiseTo(expectedBytes)) {
       return turn.callOff();

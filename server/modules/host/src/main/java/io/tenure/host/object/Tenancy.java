@@ -59,8 +59,14 @@ public final class Tenancy implements TenancyView {
   private final TenancyClock clock;
   private final OutputGate gate;
   private final StalledObjects stalled = new StalledObjects();
+
+  /** Those whose next write waits because the shard's archive is behind. */
+  private final StalledObjects paced = new StalledObjects();
+
   private final Loop loop;
   private volatile boolean isWindowFull;
+  private volatile boolean areSmallWritesPaced;
+  private volatile boolean areLargeWritesPaced;
 
   /** Whether the clock has been found valid in the pass that began at that time. */
   private boolean wasValid;
@@ -221,14 +227,22 @@ public final class Tenancy implements TenancyView {
   }
 
   /** Whether a turn may start now. If not, the activation is advanced when one may. */
-  public boolean mayRun(Activation activation, int expectedBytes) {
+  public boolean mayRun(Activation activation, int expectedBytes, boolean mayWrite) {
     if (activation.awaitsRelease()) {
       return false;
-    } else if (mayRun(expectedBytes)) {
-      return true;
+    } else if (!mayRun(expectedBytes)) {
+      stalled.add(activation, expectedBytes);
+      return false;
+    } else if (mayWrite && isPaced(expectedBytes)) {
+      paced.add(activation, expectedBytes);
+      return false;
     }
-    stalled.add(activation, expectedBytes);
-    return false;
+    return true;
+  }
+
+  /** Whether a write has to wait for the shard's archive. Any thread may ask. */
+  boolean isPaced(int expectedBytes) {
+    return expectedBytes == 0 ? areSmallWritesPaced : areLargeWritesPaced;
   }
 
   private boolean mayRun(int expectedBytes) {
@@ -281,6 +295,12 @@ public final class Tenancy implements TenancyView {
     if (isWindowFull == stream.hasRoom()) {
       isWindowFull = !stream.hasRoom();
     }
+    if (areSmallWritesPaced != stream.isOverdrawn(/* isLarge= */ false)) {
+      areSmallWritesPaced = stream.isOverdrawn(/* isLarge= */ false);
+    }
+    if (areLargeWritesPaced != stream.isOverdrawn(/* isLarge= */ true)) {
+      areLargeWritesPaced = stream.isOverdrawn(/* isLarge= */ true);
+    }
   }
 
   public void hold(long batch, OutputGate.Output output) {
@@ -324,6 +344,7 @@ public final class Tenancy implements TenancyView {
     result.getClaimsList().forEach(this::decided);
     checkWindow();
     stalled.wake(this::mayRun);
+    paced.wake(bytes -> mayRun(bytes) && !isPaced(bytes));
     if (!isValid()) {
       // The answer took too long to be of use, so renew at once.
       stream.nextBatch();

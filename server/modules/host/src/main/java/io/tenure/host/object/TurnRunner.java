@@ -201,7 +201,7 @@ final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         new Recovery(this).recover();
       } else if ((activation.isLocked() && !woundWait().isOfLockHolder(request))
           || !(request.isInMidTurn() || activation.mayRunCode())
-          || !tenancy.mayRun(activation, expectedBytes)
+          || !tenancy.mayRun(activation, expectedBytes, mayWrite(request))
           || (eventRate != null && !keepsTempo())) {
         return;
       } else if (request.isExpired(nowNanos)) {
@@ -212,6 +212,10 @@ final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         return;
       }
     }
+  }
+
+  private boolean mayWrite(Request request) {
+    return !request.isReadOnly() || upkeep != null || live.isBeingRestored;
   }
 
   /** The latest time that is known without reading the clock. A run checks its deadline again. */
@@ -631,6 +635,9 @@ final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       eventRate.emitted(response.events().getDataCount());
     }
     reply.setObjectPressure(waiting.pressure());
+    if (tenancy.shared.outputSizes().expectedBytes(request) > 0) {
+      tenancy.stream.countAsLarge(response.commitBytes());
+    }
     tenancy.shared.outputSizes().record(request, response.bytes());
     if (savedState != null && savedState.end(request)) {
       tenancy.hold(tenancy.lastAppliedBatch(), response);

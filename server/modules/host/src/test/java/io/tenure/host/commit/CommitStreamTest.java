@@ -18,6 +18,7 @@ class CommitStreamTest {
   private static final int CALLS = 100;
   private static final ByteString POST =
       ByteString.copyFromUtf8("{\"text\":\"" + "x".repeat(50_000) + "\"}");
+  private static final ByteString ADD = ByteString.copyFromUtf8("{\"by\":1}");
 
   private final ManualLoop loop = new ManualLoop();
   private final List<Status> statuses = new ArrayList<>();
@@ -58,5 +59,39 @@ class CommitStreamTest {
     host.allowedBytesPerSecond = 0;
     loop.runFor(2000);
     assertThat(statuses).hasSize(CALLS).containsOnly(Status.OK);
+  }
+
+  @Test
+  void aLargeWriteHasUsedUpTheRate_onlyTheNextLargeOneWaits() {
+    call("chat/a", "post", POST);
+    host.allowedBytesPerSecond = 1000;
+    loop.runFor(2000);
+    call("chat/a", "post", POST);
+    assertThat(statuses).hasSize(2);
+
+    call("chat/b", "post", POST);
+    assertThat(statuses).hasSize(2);
+    call("counter/x", "add", ADD);
+    call("counter/x", "get", ByteString.EMPTY);
+    assertThat(statuses).hasSize(4).containsOnly(Status.OK);
+  }
+
+  @Test
+  void smallWritesHaveUsedUpTheRate_theyWait_andReadsGoOn() {
+    host.allowedBytesPerSecond = 1;
+    call("counter/x", "add", ADD);
+    call("counter/x", "add", ADD);
+    statuses.clear();
+
+    call("counter/y", "add", ADD);
+    assertThat(statuses).isEmpty();
+    call("counter/z", "get", ByteString.EMPTY);
+    assertThat(statuses).containsExactly(Status.OK);
+  }
+
+  private void call(String object, String method, ByteString arguments) {
+    Call.Builder call = Call.newBuilder().setObject(object).setMethod(method);
+    host.take(call.setShard(StubbedHost.SHARD).setArguments(arguments).build());
+    loop.runFor(200);
   }
 }
