@@ -51,10 +51,15 @@ public final class Scrub {
     Change.Builder left = change.toBuilder();
     if (change.hasCommit()) {
       left.setScrubbed(ofCommit(Commit.parse(change.getCommit())));
+    } else if (change.hasScrubbed()) {
+      // Format 5 has left the keys of deleted rows in it.
+      ScrubbedCommit again = ofCommit(Commit.parse(change.getScrubbed().getCommit()));
+      left.getScrubbedBuilder().setCommit(again.getCommit());
     } else if (change.hasLease()) {
       left.setLease(ofLease(change.getLease()));
-    } else if (change.hasRow() && changesOnlyDroppedState(change.getRow())) {
-      // A map's keys are data too. What is left deletes a row that never exists.
+    } else if (change.hasRow()
+        && (changesOnlyDroppedState(change.getRow()) || isResultOfOpaqueKey(change.getRow()))) {
+      // The rows' keys are data too. What is left deletes a row that never exists.
       ByteString state = ByteString.copyFrom(Rows.state(change.getObject()));
       left.setRow(RowChange.newBuilder().setKey(state.concat(ByteString.copyFrom(new byte[1]))));
     } else if (change.getRow().hasValue()) {
@@ -110,6 +115,12 @@ public final class Scrub {
               && key.byteAt(seriesBytes) == StateKeys.LAST_RECEIVED;
       default -> false;
     };
+  }
+
+  private static boolean isResultOfOpaqueKey(RowChange row) {
+    return row.getEnd().isEmpty()
+        && RowKey.of(row.getKey().toByteArray()) instanceof RowKey.KeyResultRow result
+        && !result.isOfTimedKey();
   }
 
   /** Whether {@link #ofState} keeps none of the rows that this writes or deletes. */
@@ -176,10 +187,12 @@ public final class Scrub {
     Commit.Builder left =
         Commit.newBuilder().setEpoch(commit.epoch()).setSequence(commit.sequence());
     for (Entry write : commit.systemWrites()) {
-      if (!write.hasValue()) {
+      // Even the key of a deleted row may be data, such as the idempotency key of a call's log.
+      Optional<ByteString> value = ofState(write.getKey(), write.getValue());
+      if (value.isPresent() && write.hasValue()) {
+        left.put(write.getKey(), value.get());
+      } else if (value.isPresent()) {
         left.write(write);
-      } else {
-        ofState(write.getKey(), write.getValue()).ifPresent(it -> left.put(write.getKey(), it));
       }
     }
     left.rare()
