@@ -41,6 +41,7 @@ import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Reply;
+import io.tenure.wire.WakeUp;
 import io.tenure.yjs.Yjs;
 import io.tenure.yjs.YjsType;
 import java.time.Duration;
@@ -153,6 +154,13 @@ final class OneNode implements NodeControls {
             EffectThreads.VIRTUAL));
     startLeader(PARTITION, Partition::new);
     startLeader(SHARD, parts -> new Shard(parts, Duration.ofHours(1), () -> 1 << 20));
+  }
+
+  /** Rings the object's alarms that are due. This shard knows no hosts, and so wakes nothing. */
+  void wake(String object) {
+    var wakeUp =
+        WakeUp.newBuilder().setShard(SHARD).setObject(object).setNowMillis(loop.wallMillis());
+    outbox(Address.replica(ID, SHARD)).send(Address.host(ID), wakeUp.build());
   }
 
   private static Group.Builder group(int id, Group.Kind kind) {

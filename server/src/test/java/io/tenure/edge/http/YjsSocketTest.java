@@ -1,5 +1,6 @@
 package io.tenure.edge.http;
 
+import static io.tenure.edge.http.Conversation.UPGRADE;
 import static io.tenure.yjs.Messages.Kind.AWARENESS;
 import static io.tenure.yjs.Messages.Kind.MISSING_UPDATES;
 import static io.tenure.yjs.Messages.Kind.STATE;
@@ -13,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.tenure.cluster.Layout;
 import io.tenure.edge.Event;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.metering.Holding;
@@ -23,6 +25,7 @@ import io.tenure.security.tokens.TokenIssuer;
 import io.tenure.security.tokens.TokenVerifier;
 import io.tenure.wire.Call;
 import io.tenure.wire.Events;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Unsubscribe;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -470,6 +473,66 @@ class YjsSocketTest {
     assertThat(synced().heard()).containsExactly("synced ");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletedTextIsSweptTwice_editorsStay_untilTheRoomIsDeleted(boolean wasDeletedBefore) {
+    setFormat(Formats.NEWEST);
+    if (wasDeletedBefore) {
+      YjsClient former = synced();
+      former.send(UPDATE, typing(9, 0, 1, 0));
+      pass(100);
+      deleteRoom();
+      former.wire.hangUp();
+    }
+    YjsClient author = synced();
+    YjsClient watcher = synced();
+
+    for (int round = 1; round <= 2; round++) {
+      author.send(UPDATE, typing(round, 0, 10, 5));
+      ringAlarmsFor(12);
+      assertThat(replayedEvents()).contains("reset").doesNotContain("'data':");
+      synced();
+    }
+    author.send(UPDATE, typing(3, 0, 1, 0));
+    pass(100);
+
+    assertThat(author.heard()).noneMatch(it -> it.startsWith("close"));
+    assertThat(watcher.heard()).endsWith("3:0-1");
+    loseEvents();
+    deleteRoom();
+    connect();
+    assertThat(watcher.heard()).endsWith("close 4404");
+  }
+
+  @Test
+  void watcherHasMissedAnEventThatIsSwept_itIsAskedBack() {
+    setFormat(Formats.NEWEST);
+    YjsClient author = synced();
+    YjsClient watcher = synced();
+    var network = node.network;
+    loseEvents();
+    author.send(UPDATE, typing(1, 0, 10, 5));
+    ringAlarmsFor(7);
+    node.network = network;
+
+    connect();
+
+    assertThat(watcher.heard().getLast()).isEqualTo("close 1013");
+  }
+
+  @Test
+  void anEarlierReleaseMayStillRun_theSweepWaitsForTheEndOfTheUpgrade() {
+    setFormat(Formats.OLDEST_SERVED);
+    synced().send(UPDATE, typing(1, 0, 10, 5));
+    ringAlarmsFor(12);
+    assertThat(replayedEvents()).contains("'data':").doesNotContain("reset");
+
+    setFormat(Formats.SIXTH);
+    ringAlarmsFor(70);
+
+    assertThat(replayedEvents()).contains("reset");
+  }
+
   @Test
   void noticeOfADeletionIsMissedWhileAnUpdateIsStaged_itsAuthorIsNotAskedBack() {
     YjsClient author = synced();
@@ -834,6 +897,24 @@ class YjsSocketTest {
             node.loop.execute(delivery);
           }
         };
+  }
+
+  private void ringAlarmsFor(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      node.wake("yjs/room");
+      pass(1_000);
+    }
+  }
+
+  private void setFormat(int format) {
+    node.layout = new Layout(node.layout.map().toBuilder().setFormat(format).build());
+  }
+
+  /** What a subscriber gets that asks for all the room's events. */
+  private String replayedEvents() {
+    var socket = new Conversation(node).send("GET /v1/objects/yjs/room?after=0", "", UPGRADE);
+    pass(1_100);
+    return socket.hear();
   }
 
   private void deleteRoom() {

@@ -14,6 +14,11 @@ public final class YjsCalls {
 
   private YjsCalls() {}
 
+  /** Takes "type/name". */
+  public static boolean isBuiltIn(String object) {
+    return object.startsWith("yjs/");
+  }
+
   public static String of(String documentsMethod) {
     return PREFIX + documentsMethod + ")";
   }

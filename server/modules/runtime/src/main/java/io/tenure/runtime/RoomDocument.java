@@ -31,7 +31,10 @@ public interface RoomDocument {
      * One turn of erasing deleted content, also for the built-in type. Empty if the state has no
      * document that has ever had any.
      */
-    Optional<Outcome> sweep(TurnState state, long nowMillis);
+    Optional<Outcome> sweep(TurnState state, Sweeps.Moment moment);
+
+    /** See {@link Sweeps#lastDeletedEvent}. */
+    long lastDeletedEvent(TurnState state, long lastGoneEvent);
 
     /** See {@link ObjectType#rowsLeftByDeletion}. */
     Map<ByteString, ByteString> rowsLeftByDeletion(TurnState state);

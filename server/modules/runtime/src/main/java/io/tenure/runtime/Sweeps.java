@@ -9,13 +9,31 @@ public final class Sweeps {
   private static final Optional<RoomDocument.Factory> DOCUMENTS =
       ServiceLoader.load(RoomDocument.Factory.class, Sweeps.class.getClassLoader()).findFirst();
 
+  /**
+   * What a sweep needs to know of its host.
+   *
+   * @param lastGoneEvent the last event that went with a deletion or an earlier sweep
+   * @param mayDropEvents false while a host may run that would take that for a deletion
+   */
+  public record Moment(long nowMillis, long lastGoneEvent, boolean mayDropEvents) {}
+
   private Sweeps() {}
 
+  /**
+   * Of a Yjs room's events that are gone, the last that went with the room itself and not with a
+   * sweep. It may have to load a row.
+   */
+  public static long lastDeletedEvent(TurnState state, long lastGoneEvent) {
+    return lastGoneEvent == 0 || DOCUMENTS.isEmpty()
+        ? lastGoneEvent
+        : DOCUMENTS.get().lastDeletedEvent(state, lastGoneEvent);
+  }
+
   /** The alarm has been removed from the state, and is set again if work remains. */
-  public static Outcome run(TurnState state, long nowMillis) {
-    Outcome ofSql = SqlEngine.INSTALLED.orElseThrow().sweep(state, nowMillis);
+  public static Outcome run(TurnState state, Moment moment) {
+    Outcome ofSql = SqlEngine.INSTALLED.orElseThrow().sweep(state, moment.nowMillis());
     return ofSql instanceof Outcome.Returned
-        ? DOCUMENTS.flatMap(it -> it.sweep(state, nowMillis)).orElse(ofSql)
+        ? DOCUMENTS.flatMap(it -> it.sweep(state, moment)).orElse(ofSql)
         : ofSql;
   }
 }

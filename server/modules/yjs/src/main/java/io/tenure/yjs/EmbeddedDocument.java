@@ -8,6 +8,7 @@ import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.RoomDocument;
+import io.tenure.runtime.Sweeps;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Violation;
 import java.util.ArrayList;
@@ -37,8 +38,13 @@ public final class EmbeddedDocument implements RoomDocument {
     public Provider() {}
 
     @Override
-    public Optional<Outcome> sweep(TurnState state, long nowMillis) {
-      return SweptYjs.run(sweeper, state, nowMillis);
+    public Optional<Outcome> sweep(TurnState state, Sweeps.Moment moment) {
+      return SweptYjs.run(sweeper, state, moment);
+    }
+
+    @Override
+    public long lastDeletedEvent(TurnState state, long lastGoneEvent) {
+      return DroppedEvents.in(state).lastDeletedOf(lastGoneEvent);
     }
 
     @Override

@@ -1,9 +1,11 @@
 package io.tenure.yjs;
 
 import com.google.protobuf.ByteString;
+import io.tenure.api.Cell;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.Sweeps;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.alarms.AlarmTable;
 import java.time.Duration;
@@ -21,15 +23,23 @@ import java.util.Optional;
 final class SweptYjs extends Yjs {
   private static final Duration QUIET_PER_CHUNK = Duration.ofSeconds(5);
   private static final Duration LONGEST_WAIT = Duration.ofHours(1);
+  private static final Duration WAIT_FOR_UPGRADE = Duration.ofMinutes(1);
 
   private static final ScopedValue<String> FIELD_PREFIX = ScopedValue.newInstance();
 
+  private final Cell<DroppedEvents> dropped =
+      cell(fieldName(DroppedEvents.FIELD), DroppedEvents.NONE);
+
   /** The type is that of this class. */
-  static Optional<Outcome> run(ObjectType type, TurnState state, long nowMillis) {
+  static Optional<Outcome> run(ObjectType type, TurnState state, Sweeps.Moment moment) {
     try {
       for (String prefix : List.of("", EmbeddedYjs.FIELD_PREFIX)) {
         if (state.get(StoredAuthors.keyOfCell(prefix + Erasure.FIELD)) != null) {
-          var json = ByteString.copyFromUtf8("{\"nowMillis\":" + nowMillis + "}");
+          var json =
+              ByteString.copyFromUtf8(
+                  "{\"nowMillis\":%s,\"lastGoneEvent\":%s,\"mayDropEvents\":%s}"
+                      .formatted(
+                          moment.nowMillis(), moment.lastGoneEvent(), moment.mayDropEvents()));
           var arguments = new Arguments(json, /* fromQuery= */ false);
           return Optional.of(
               ScopedValue.where(FIELD_PREFIX, prefix)
@@ -48,12 +58,16 @@ final class SweptYjs extends Yjs {
     return FIELD_PREFIX.get() + name;
   }
 
-  public void sweep(long nowMillis) {
+  public void sweep(long nowMillis, long lastGoneEvent, boolean mayDropEvents) {
     Erasure before = erasure.get();
     if (before.endChunk() > 0) {
       cleanSomeChunks();
     } else if (before.isWanted() && nowMillis >= before.dueMillis()) {
-      beginPassIfDue(before, nowMillis);
+      if (mayDropEvents) {
+        beginPassIfDue(before, nowMillis, lastGoneEvent);
+      } else {
+        erasure.set(new Erasure(true, lastEvent(), nowMillis + WAIT_FOR_UPGRADE.toMillis(), 0, 0));
+      }
     }
     Erasure after = erasure.get();
     if (after.isWanted() || after.endChunk() > 0) {
@@ -62,7 +76,7 @@ final class SweptYjs extends Yjs {
     }
   }
 
-  private void beginPassIfDue(Erasure before, long nowMillis) {
+  private void beginPassIfDue(Erasure before, long nowMillis, long lastGoneEvent) {
     long latest =
         before.latestMillis() > 0 ? before.latestMillis() : nowMillis + LONGEST_WAIT.toMillis();
     long nextChunk = tally.get().nextChunk();
@@ -71,6 +85,7 @@ final class SweptYjs extends Yjs {
       erasure.set(
           new Erasure(true, lastEvent(), Math.min(latest, nowMillis + quietMillis), latest, 0));
     } else {
+      dropped.set(new DroppedEvents(lastEvent(), dropped.get().lastDeletedOf(lastGoneEvent)));
       dropEvents();
       erasure.set(Erasure.inPassUpTo(nextChunk, /* isWantedAgain= */ false));
       cleanSomeChunks();

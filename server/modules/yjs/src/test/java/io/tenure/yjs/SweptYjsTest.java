@@ -8,6 +8,7 @@ import io.tenure.runtime.MemoryState;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.RoomDocument;
+import io.tenure.runtime.Sweeps;
 import io.tenure.runtime.alarms.AlarmTable;
 import java.time.Duration;
 import java.util.Base64;
@@ -66,7 +67,8 @@ class SweptYjsTest {
     while (alarm().filter(it -> it.nextMillis() <= endMillis).isPresent()) {
       nowMillis = Math.max(nowMillis, alarm().orElseThrow().nextMillis());
       AlarmTable.readFrom(state).without(AlarmTable.SWEEP).writeTo(state);
-      assertThat(documents.sweep(state, nowMillis)).containsInstanceOf(Outcome.Returned.class);
+      assertThat(documents.sweep(state, new Sweeps.Moment(nowMillis, 0, true)))
+          .containsInstanceOf(Outcome.Returned.class);
     }
     nowMillis = endMillis;
   }

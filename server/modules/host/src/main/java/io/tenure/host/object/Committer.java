@@ -35,9 +35,12 @@ record Committer(Tenancy tenancy) {
       Activation activation, Request request, Turn turn, KeyDraft record, Reply.Builder reply) {
     turn.numberSilentDeletion();
     Events events = null;
-    if ((!turn.events().isEmpty() || turn.dropsEvents()) && !activation.subscribers().isEmpty()) {
+    // Edges would end a swept room's editors. One that lacks a dropped event hears so from storage.
+    boolean tellsOfDrop =
+        turn.dropsEvents() && !(request.work instanceof Work.Ring ring && ring.isSweep());
+    if ((!turn.events().isEmpty() || tellsOfDrop) && !activation.subscribers().isEmpty()) {
       long first = turn.lastEvent() - turn.events().size() + 1;
-      events = Events.of(first, turn.events(), turn.dropsEvents());
+      events = Events.of(first, turn.events(), tellsOfDrop);
     }
     RawSockets raw = activation.rawSocketsOrNull();
     List<SocketOutput> direct =

@@ -28,6 +28,7 @@ import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.wire.Call;
 import io.tenure.wire.EraseRequest;
 import io.tenure.wire.Erased;
+import io.tenure.wire.Formats;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Methods;
 import io.tenure.wire.Reply;
@@ -289,7 +290,9 @@ public sealed interface Work {
         return Start.answer(request.mistake());
       }
       Reply.Builder reply = Replies.ok().setLastEvent(turn.lastEvent());
-      reply.setLastDeletedEvent(activation.live().lastDeletedEvent());
+      long lastGone = activation.live().lastDeletedEvent();
+      boolean isYjs = request.type().isYjsRoom() || YjsCalls.isBuiltIn(request.call.getObject());
+      reply.setLastDeletedEvent(isYjs ? Sweeps.lastDeletedEvent(turn, lastGone) : lastGone);
       reply.setAdmitsSockets(request.type().hasHook(ObjectType.CONNECT_HOOK));
       if (request.call.hasSubscribe()) {
         reply.setHasSentToSockets(turn.hasSentToSockets());
@@ -421,11 +424,15 @@ public sealed interface Work {
       if (!isSweep()) {
         return Work.super.code(request, activation, turn);
       }
-      long nowMillis = activation.wallMillis();
-      return () -> Sweeps.run(turn, nowMillis);
+      var moment =
+          new Sweeps.Moment(
+              activation.wallMillis(),
+              activation.live().lastDeletedEvent(),
+              activation.tenancy.shared.context().layout().map().getFormat() >= Formats.SIXTH);
+      return () -> Sweeps.run(turn, moment);
     }
 
-    private boolean isSweep() {
+    boolean isSweep() {
       return alarm.name().equals(AlarmTable.SWEEP);
     }
 
