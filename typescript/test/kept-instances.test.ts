@@ -56,3 +56,23 @@ test.for([false, true])(
     expect(await batcher.call("ticks")).toBe(2);
   },
 );
+
+test("a method that hashes and leaves a timer does not wait for a timer's loop", async () => {
+  const batcher = tenure.object(Batcher, "x");
+  await batcher.call("tickInALoop");
+  await tenure.advance(20);
+
+  expect(await batcher.call("hashAndLeaveATimer")).toBe(32);
+
+  expect(await batcher.call("ticks")).toBe(0);
+  await tenure.advance(1000);
+  expect(await batcher.call("ticks")).toBe(11);
+});
+
+test("a method sets a timer and does not await its hash, and is saved whole", async () => {
+  const batcher = tenure.object(Batcher, "x");
+
+  await batcher.call("setATimerAndLeaveAHash");
+
+  expect(await batcher.call("ticks")).toBe(2);
+});

@@ -67,7 +67,11 @@ export class InstanceTimers {
   readonly #all = new Set<Timer>();
   /** Those that have been started or stopped since the host was last told. */
   readonly #changed = new Set<Timer>();
+  /** Async callbacks that are yet to end. One may span several turns. */
   readonly #unfinished = new Set<Promise<unknown>>();
+  /** The running turn has run a timer, and has since neither ended a callback nor set a timer. */
+  #isInCallback = false;
+  #onPause: (() => void) | undefined;
   #isAwaiting = false;
   /** The turn that has constructed the instance can await these too. */
   readonly #ofConstructor = new Set<Timer>();
@@ -79,6 +83,7 @@ export class InstanceTimers {
     if (this.#isAwaiting) {
       this.#arm(timer);
     }
+    this.#pause();
   }
 
   stop(timer: Timer): void {
@@ -98,18 +103,30 @@ export class InstanceTimers {
       } else {
         this.stop(timer);
       }
+      this.#isInCallback = true;
       const result = timer.callback();
       if (result instanceof Promise) {
         // Its rejection stays unhandled, and so fails the turn in which it comes.
-        const ending: Promise<unknown> = result.finally(() => this.#unfinished.delete(ending));
+        const ending: Promise<unknown> = result.finally(() => {
+          this.#unfinished.delete(ending);
+          this.#pause();
+        });
         this.#unfinished.add(ending);
       }
     }
   }
 
-  /** Undefined unless a timer's async callback is yet to end. It may span several turns. */
-  callbacksEnded(): Promise<unknown> | undefined {
-    return this.#unfinished.size === 0 ? undefined : Promise.all(this.#unfinished);
+  /** Undefined unless this turn runs an async callback. It settles when that ends or sets a timer. */
+  callbackPaused(): Promise<void> | undefined {
+    return this.#isInCallback && this.#unfinished.size > 0
+      ? new Promise((resolve) => (this.#onPause = resolve))
+      : undefined;
+  }
+
+  #pause(): void {
+    this.#isInCallback = false;
+    this.#onPause?.();
+    this.#onPause = undefined;
   }
 
   /** The running turn has returned a promise. */
@@ -122,6 +139,13 @@ export class InstanceTimers {
     }
   }
 
+  /** Its method has returned, so each timer that is left waits for a turn of its own. */
+  endAwaiting(): void {
+    this.#isAwaiting = false;
+    this.#changed.forEach(disarm);
+    this.#ofConstructor.forEach(disarm);
+  }
+
   #arm(timer: Timer): void {
     disarm(timer);
     timer.realTimer = real.setTimeout(() => this.run(timer.number), timer.delayMillis);
@@ -129,11 +153,11 @@ export class InstanceTimers {
 
   /** The turn is ending, and the host takes its timers over. Their delays count from now. */
   handOver(turn: Turn): void {
+    this.endAwaiting();
+    this.#isInCallback = false;
+    this.#onPause = undefined;
     const changed = [...this.#changed];
     this.#changed.clear();
-    this.#isAwaiting = false;
-    changed.forEach(disarm);
-    this.#ofConstructor.forEach(disarm);
     this.#ofConstructor.clear();
     for (const timer of changed) {
       if (this.#all.has(timer)) {

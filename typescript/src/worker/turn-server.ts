@@ -210,16 +210,19 @@ function succeed(run: Run): void {
  * saved. Once all of it is done, Node's loop is empty, unless a module keeps that going.
  */
 function closeOnceIdle(run: Run): void {
-  const callbacks = run.turn.owner.timers!.callbacksEnded();
-  if (leftovers.hasStartedOtherWork() && leftovers.isLoopOtherwiseIdle()) {
-    run.hasReturned = true;
-  } else if (leftovers.hasStartedOtherWork() && callbacks) {
-    callbacks.then(
-      () => close(run),
-      (error: unknown) => fail(run, error),
-    );
-  } else {
+  const timers = run.turn.owner.timers!;
+  timers.endAwaiting();
+  if (!leftovers.hasStartedOtherWork()) {
     close(run);
+  } else if (leftovers.isLoopOtherwiseIdle()) {
+    run.hasReturned = true;
+  } else {
+    const pause = timers.callbackPaused();
+    if (pause) {
+      void pause.then(() => succeed(run));
+    } else {
+      close(run);
+    }
   }
 }
 

@@ -100,6 +100,29 @@ export class Batcher extends DurableObject {
     }, 10);
   }
 
+  tickInALoop() {
+    setTimeout(async () => {
+      for (;;) {
+        await sleep(1000);
+        this.#ticks.update((n) => n + 1);
+      }
+    }, 10);
+  }
+
+  async hashAndLeaveATimer() {
+    const digest = await crypto.subtle.digest("SHA-256", new Uint8Array(1));
+    setTimeout(() => this.#ticks.update((n) => n + 10), 200);
+    return digest.byteLength;
+  }
+
+  async setATimerAndLeaveAHash() {
+    setTimeout(() => {}, 5000);
+    this.#ticks.update((n) => n + 1);
+    void crypto.subtle
+      .digest("SHA-512", new Uint8Array(8 << 20))
+      .then(() => this.#ticks.update((n) => n + 1));
+  }
+
   failLater() {
     setTimeout(() => {
       this.#ticks.set(-1);
