@@ -81,3 +81,22 @@ test("a step's result is among the places that a deploy compares", async () => {
   const place = manifest.places.find(({ name }) => name === "order:step:quote");
   expect(JSON.stringify(place?.shapes)).toContain('"cents"');
 });
+
+test("a step in a helper function belongs to the effects that use it", async () => {
+  const { manifest } = await buildFrom(`
+    const getPrice = ({ step }: t.EffectContext) => step("fetch", () => 5);
+    const getTitle = ({ step }: t.EffectContext) => step("fetch", () => "a title");
+    function getHeading(context: t.EffectContext) { return getTitle(context); }
+    t.effect("price", (_: null, context) => getPrice(context));
+    t.effect("title", (_: null, context) => getHeading(context));
+    ${typeWith("")}`);
+
+  const steps = manifest.places.filter(({ name }) => name.includes(":step:"));
+  expect(steps.map(({ name }) => name)).toEqual(["price:step:fetch", "title:step:fetch"]);
+});
+
+test("a room's shapes do not depend on this package's release", async () => {
+  const { manifest } = await buildFrom("export class Note extends t.YjsRoom {}");
+
+  expect(manifest.places.filter(({ kind }) => kind === "PACKAGE")).toEqual([]);
+});

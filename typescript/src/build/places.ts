@@ -4,11 +4,15 @@ import { hasPrivateMembers, hiddenFieldsOf, STORES } from "./compiled-classes.js
 import { requireAttachedDefaults } from "./defaults.js";
 import { FieldTypes, type Holder } from "./field-types.js";
 import { BuildProblem } from "./problem.js";
+import { callsReachedFrom } from "./reached-calls.js";
 import type { Sites } from "./sites.js";
 import { ShapeTable } from "./type-shapes.js";
 
 /** The host knows attachments as messages to a method of this name. */
 const ATTACHMENTS = "attachmentOf";
+
+/** These hide no fields, so a new release of them changes nothing that is stored. */
+const OUR_BASES = ["DurableObject", "YjsRoom"];
 
 /** Finds all the places in which a project leaves values: fields, messages and effects. */
 export class Places {
@@ -55,7 +59,7 @@ export class Places {
     const holder = { name, instance, given: this.#typeArgumentsIn(ancestry) };
     const classes = [...new Set(ancestry.flatMap((it) => it.getSymbol()?.declarations ?? []))]
       .filter(ts.isClassLike)
-      .filter((it) => it !== this.ours.get("DurableObject")!.valueDeclaration);
+      .filter((it) => !OUR_BASES.some((base) => it === this.ours.get(base)!.valueDeclaration));
     this.#holders.push(holder);
     const isOwn = (call: ts.Node) =>
       ts.findAncestor(call, (node) => classes.some((it) => it === node));
@@ -79,9 +83,7 @@ export class Places {
     );
     const effects = [
       ...declarations.flatMap((call) => this.#partsOfEffect(call)),
-      ...this.#calls
-        .filter((call) => this.#fields.calls(call, "EffectContext", "step"))
-        .map((call) => this.#resultOfStep(call, declarations)),
+      ...this.#resultsOfSteps(declarations),
     ];
     const sends = this.#sends.every((it) => it.isStringLiteral())
       ? [...new Set(this.#sends.map((it) => it.value))]
@@ -185,15 +187,27 @@ export class Places {
     }));
   }
 
-  /** A step outside its effect's declaration is known by its own name alone. */
-  #resultOfStep(call: ts.CallExpression, effects: ts.CallExpression[]): Place {
-    const effect = effects.find((it) => ts.findAncestor(call, (node) => node === it));
+  /** A step belongs to each effect that reaches it. If none is seen to, its name has to do. */
+  #resultsOfSteps(effects: ts.CallExpression[]): Place[] {
+    const steps = this.#calls.filter((call) => this.#fields.calls(call, "EffectContext", "step"));
+    if (steps.length === 0) {
+      return [];
+    }
+    const reached = effects.map((it) => callsReachedFrom(it, effects, this.#checker));
+    return steps.flatMap((step) => {
+      const owners = effects.filter((_, index) => reached[index]!.has(step));
+      const names = owners.length > 0 ? owners.map((it) => this.#nameGivenTo(it)) : ["*"];
+      return names.map((name) => this.#resultOfStep(step, name));
+    });
+  }
+
+  #resultOfStep(call: ts.CallExpression, effect: string): Place {
     const result = this.#checker.getAwaitedType(this.#checker.getTypeAtLocation(call))!;
     return {
       language: "TYPESCRIPT",
       type: "",
       kind: "EFFECT",
-      name: `${effect ? this.#nameGivenTo(effect) : "*"}:step:${this.#nameGivenTo(call)}`,
+      name: `${effect}:step:${this.#nameGivenTo(call)}`,
       version: 1,
       shapes: { 1: withoutDefaults(new ShapeTable([result], this.#checker)) },
     };
