@@ -9,6 +9,7 @@ import io.tenure.api.ClientCall;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
 import io.tenure.api.Effect;
+import io.tenure.api.KeepsInstance;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.Rejected;
 import io.tenure.api.YjsRoom;
@@ -97,6 +98,41 @@ class YjsRoomTest {
     room.sendYjsUpdate(room.connect(), typing(2, "saved"));
 
     assertThat(textOf(room.yjsDocument())).contains("saved").doesNotContain("refused");
+  }
+
+  @KeepsInstance
+  public static class Essay extends YjsRoom {
+    private int unsavedEdits;
+
+    @Override
+    protected void onEdit() {
+      if (caller().orElseThrow().subject().equals("viewer")) {
+        throw new Rejected("a viewer may only read");
+      }
+      unsavedEdits++;
+    }
+
+    public int unsavedEdits() {
+      return unsavedEdits;
+    }
+  }
+
+  /** Expected to fail: see journal/bugs/viewers-tidying-ends-a-kept-rooms-instance.md. */
+  @Test
+  void aViewersDeletionChangesNothing_theKeptInstanceGoesOn_expectedToFail() {
+    byte[] deletion = "\0\1\1\1\0\2".getBytes(ISO_8859_1);
+    var room = tenure.callAs("viewer", Map.of()).object(Essay.class, "x");
+    String viewer = room.connect();
+    tenure.callAs("editor", Map.of());
+    String editor = room.connect();
+    room.sendYjsUpdate(editor, typing(1, "hello"));
+    room.sendYjsUpdate(editor, deletion);
+    assertThat(room.call(Essay::unsavedEdits)).isEqualTo(2);
+
+    room.sendYjsUpdate(viewer, deletion);
+
+    assertThat(room.isOpen(viewer)).isTrue();
+    assertThat(room.call(Essay::unsavedEdits)).as("the bug still shows").isZero();
   }
 
   public static class Sealed extends YjsRoom {
