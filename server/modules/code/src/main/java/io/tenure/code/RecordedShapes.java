@@ -46,7 +46,10 @@ final class RecordedShapes {
     // An earlier release has recorded fewer of the running code's places.
     ShapeHistory known = history.with(running);
     Set<Written> stillWritten = Set.copyOf(ShapeHistory.EMPTY.with(running).entries());
-    List<Objection> objections = offer.getIsDeployed() ? List.of() : known.objectionsTo(places);
+    List<Objection> objections =
+        offer.getIsDeployed()
+            ? List.of()
+            : known.objectionsTo(places, offer.getTypesWithComputedFieldsList());
     List<Objection> binding =
         objections.stream().filter(it -> mayHaveValues(it.earlier(), offer, stillWritten)).toList();
     if (!binding.isEmpty()) {

@@ -70,6 +70,13 @@ class RecordedShapesTest {
   }
 
   @Test
+  void aSettingNamesAField_aHostStartsWithAnother_andTheFormerStaysRecorded() {
+    accept(cells("points-2026"), cells("points-2027").addTypesWithComputedFields("wallet"));
+
+    assertThat(verdictOn(cells("points-2027", "rank"))).contains("Keep the string 'points-2026'");
+  }
+
+  @Test
   void bothFieldsAreDeclaredBeforeTheFormerGoes_thatIsAccepted_andSoIsARollback() {
     accept(cells("balance"), cells("balance", "credit"), cells("credit"), cells("balance"));
   }

@@ -65,6 +65,7 @@ public final class Application {
   private List<Place> places;
 
   private List<DeclaredMigration> migrationsOfJars = List.of();
+  private List<String> typesWithComputedFields = List.of();
 
   private volatile String digest = "";
 
@@ -203,12 +204,19 @@ public final class Application {
         found.addAll(inJars.places());
         migrationsOfJars = inJars.migrations();
         sentByJars = inJars.sends();
+        typesWithComputedFields = inJars.typesWithComputedFields();
       }
       new TreeMap<>(scriptTypes).values().forEach(type -> found.addAll(type.places()));
       SentNames.markReceivers(found, sentByJars, scripts);
       places = found.stream().distinct().toList();
     }
     return places;
+  }
+
+  /** Those whose constructors read a setting or the time before they declare some field. */
+  public synchronized List<String> typesWithComputedFields() {
+    var _ = places();
+    return typesWithComputedFields;
   }
 
   /** The SQL migrations that its constructors declare. It throws as {@link #places} does. */

@@ -11,6 +11,7 @@ import io.tenure.runtime.fields.DeclaredFields;
 import io.tenure.runtime.fields.GuardedState;
 import io.tenure.runtime.shapes.DeclaredMigration;
 import java.lang.reflect.Type;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +26,9 @@ final class FieldSurvey extends UserObject {
 
   private Optional<Throwable> failure = Optional.empty();
   private Optional<String> refusedCell = Optional.empty();
+
+  private boolean hasReadEnvironment;
+  private boolean hasComputedFields;
 
   /** Null unless the constructor has asked for it. */
   private SqlEngine.Database database;
@@ -54,6 +58,23 @@ final class FieldSurvey extends UserObject {
     return refusedCell;
   }
 
+  /** Whether a field was declared after a setting or the time was read, which may name it. */
+  boolean hasComputedFields() {
+    return hasComputedFields;
+  }
+
+  @Override
+  public String config(String name, String fallback) {
+    hasReadEnvironment = true;
+    return super.config(name, fallback);
+  }
+
+  @Override
+  public Instant now() {
+    hasReadEnvironment = true;
+    return super.now();
+  }
+
   List<DeclaredMigration> migrations(String typeName) {
     return database == null ? List.of() : database.rehearseMigrations(typeName);
   }
@@ -66,6 +87,7 @@ final class FieldSurvey extends UserObject {
 
   @Override
   public <T> Cell<T> cell(String field, Type valueType, T initial) {
+    hasComputedFields |= hasReadEnvironment;
     try {
       return fields.add(super.cell(field, valueType, initial));
     } catch (Violation e) {
@@ -76,11 +98,13 @@ final class FieldSurvey extends UserObject {
 
   @Override
   public <V> DurableMap<V> map(String field, Type valueType) {
+    hasComputedFields |= hasReadEnvironment;
     return fields.add(super.map(field, valueType));
   }
 
   @Override
   public <E> DurableLog<E> log(String field, Type entryType, long keep) {
+    hasComputedFields |= hasReadEnvironment;
     return fields.add(super.log(field, entryType, keep));
   }
 

@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
-import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -39,13 +38,13 @@ import java.util.function.Predicate;
  * initializers, so it is done in classes of their own, which are thrown away.
  */
 final class JavaPlaces {
-  record Found(List<Place> places, List<DeclaredMigration> migrations, Predicate<String> sends) {}
+  record Found(
+      List<Place> places,
+      List<DeclaredMigration> migrations,
+      Predicate<String> sends,
+      List<String> typesWithComputedFields) {}
 
   private static final Duration TIME_LIMIT = Duration.ofSeconds(30);
-
-  /** A constructor may parse its name, so each is tried until it takes one. */
-  private static final List<String> SAMPLE_NAMES =
-      List.of("0", new UUID(0, 0).toString(), "2000-01-01", "0/0", "0:0", "0-0");
 
   private static final Set<Class<?>> FIELD_CLASSES =
       Set.of(Cell.class, DurableMap.class, DurableLog.class);
@@ -54,6 +53,7 @@ final class JavaPlaces {
   private final DeclaredTypes types;
   private final List<Place> places = new ArrayList<>();
   private final List<DeclaredMigration> migrations = new ArrayList<>();
+  private final List<String> typesWithComputedFields = new ArrayList<>();
 
   private final SentNames sends = new SentNames();
   private final AttachmentReads attachments = new AttachmentReads();
@@ -115,7 +115,8 @@ final class JavaPlaces {
     } catch (UnfitValue e) {
       throw new ApplicationException(e.getMessage(), e);
     }
-    return new Found(List.copyOf(places), List.copyOf(migrations), sends);
+    return new Found(
+        List.copyOf(places), List.copyOf(migrations), sends, List.copyOf(typesWithComputedFields));
   }
 
   private void scan(byte[] classFile) {
@@ -138,6 +139,9 @@ final class JavaPlaces {
       throw new ApplicationException(type.className() + ": " + survey.refusedCell().get());
     }
     places.addAll(survey.fields.places(name));
+    if (survey.hasComputedFields()) {
+      typesWithComputedFields.add(name);
+    }
     if (survey.failure().isPresent()) {
       addDeclaredFields(name, type.javaClass());
     }
@@ -158,7 +162,7 @@ final class JavaPlaces {
 
   private static FieldSurvey surveyOf(String name, UserType type) {
     FieldSurvey first = null;
-    for (String sample : SAMPLE_NAMES) {
+    for (String sample : SampleNames.ALL) {
       var survey = new FieldSurvey(type, name + "/" + sample);
       if (survey.failure().isEmpty() || survey.refusedCell().isPresent()) {
         return survey;

@@ -205,6 +205,29 @@ class JavaPlacesTest {
         .satisfies(it -> assertThat(it.text()).contains("lost 'euros'", advice));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "points"                           | false
+          "points-" + config("SEASON", "no") | true
+          "points-" + now().getEpochSecond() | true
+          """)
+  void nameOfAFieldIsComputed_itsTypeIsKnownForThat(String name, boolean isComputed)
+      throws IOException {
+    String source =
+        """
+        public static class Score extends DurableObject {
+          final Cell<Long> points = cell(%s, 0L);
+          final String greeting = config("GREETING", "hello");
+        }
+        """;
+
+    assertThat(load(source.formatted(name)).typesWithComputedFields())
+        .isEqualTo(isComputed ? List.of("score") : List.of());
+  }
+
   @Test
   void memberOfAnAttachmentIsRetyped_itIsRefused() throws IOException {
     String source =

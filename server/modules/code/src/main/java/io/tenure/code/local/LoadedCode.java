@@ -255,6 +255,7 @@ public final class LoadedCode implements CodeLoader {
         ShapeOffer.newBuilder()
             .addShapes(shapesOf(application))
             .addAllMigrations(migrationsOf(application))
+            .addAllTypesWithComputedFields(application.typesWithComputedFields())
             .setDeployment(deployment.getNumber())
             .setIsDeployed(isDeployed)
             .build();

@@ -7,6 +7,7 @@ import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.RoomDocument;
 import io.tenure.runtime.RoomInstance;
+import io.tenure.runtime.SampleNames;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.fields.GuardedState;
 import io.tenure.runtime.shapes.DeclaredMigration;
@@ -27,9 +28,6 @@ import java.util.concurrent.TimeUnit;
 final class MigrationSurvey extends ScriptObject {
   private static final Duration TIME_LIMIT = Duration.ofSeconds(10);
 
-  /** A name that suits a constructor which expects a number, too. */
-  private static final String SAMPLE_NAME = "0";
-
   private static final Arguments NO_TIMER =
       new Arguments(ByteString.copyFromUtf8("-1"), /* fromQuery= */ false);
 
@@ -38,8 +36,10 @@ final class MigrationSurvey extends ScriptObject {
   /** Null unless the constructor has asked for it. */
   private ObjectSql database;
 
-  private MigrationSurvey(ScriptType type, Worker worker) {
-    super(type, type.name + "/" + SAMPLE_NAME);
+  private boolean hasFailed;
+
+  private MigrationSurvey(ScriptType type, String name, Worker worker) {
+    super(type, type.name + "/" + name);
     this.worker = worker;
   }
 
@@ -53,12 +53,26 @@ final class MigrationSurvey extends ScriptObject {
           worker.close();
           worker = program.start("turns");
         }
-        found.addAll(new MigrationSurvey(type, worker).findMigrations());
+        found.addAll(migrationsOf(type, worker));
       }
       return found;
     } finally {
       worker.close();
     }
+  }
+
+  /** If the constructor takes no name, the run that has got furthest counts. */
+  private static List<DeclaredMigration> migrationsOf(ScriptType type, Worker worker) {
+    List<DeclaredMigration> most = List.of();
+    for (String name : SampleNames.ALL) {
+      var survey = new MigrationSurvey(type, name, worker);
+      List<DeclaredMigration> found = survey.findMigrations();
+      most = found.size() > most.size() ? found : most;
+      if (!survey.hasFailed || !worker.isUsable()) {
+        break;
+      }
+    }
+    return most;
   }
 
   private List<DeclaredMigration> findMigrations() {
@@ -74,7 +88,8 @@ final class MigrationSurvey extends ScriptObject {
     RoomDocument.Factory documents = type().documents();
     ObjectType.Instance instance =
         documents == null ? this : new RoomInstance(this, documents, type().name + "/" + name());
-    var _ = instance.run(ObjectType.TIMER, NO_TIMER, new EmptyState());
+    hasFailed =
+        !(instance.run(ObjectType.TIMER, NO_TIMER, new EmptyState()) instanceof Outcome.Returned);
     ended.complete(null);
     return database == null ? List.of() : database.rehearseMigrations(type().name);
   }

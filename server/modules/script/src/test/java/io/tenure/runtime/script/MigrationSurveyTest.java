@@ -22,4 +22,17 @@ class MigrationSurveyTest {
       application.retireScripts();
     }
   }
+
+  @Test
+  void aConstructorParsesItsName_itsMigrationsAreFoundAllTheSame()
+      throws IOException, InterruptedException {
+    var application = Application.load(List.of(Projects.build("../typescript/test/ledger")));
+    try {
+      assertThat(application.migrations())
+          .extracting(it -> it.type() + it.version())
+          .containsExactly("ledger1");
+    } finally {
+      application.retireScripts();
+    }
+  }
 }

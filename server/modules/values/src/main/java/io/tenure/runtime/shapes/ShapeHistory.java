@@ -22,12 +22,20 @@ public record ShapeHistory(List<Written> entries) {
 
   /** Says which earlier shapes the code may misread, or be unable to read. */
   public List<Objection> objectionsTo(List<Place> places) {
+    return objectionsTo(places, List.of());
+  }
+
+  /** In the given types the same code may declare other fields, which is then no rename. */
+  public List<Objection> objectionsTo(List<Place> places, List<String> typesWithComputedFields) {
     Map<String, List<Written>> byLabel = entries.stream().collect(groupingBy(Written::label));
     Set<Written> offered = writtenBy(places).collect(toSet());
     Stream<Objection> toShapes =
         places.stream()
             .flatMap(it -> objectionsTo(it, byLabel.getOrDefault(it.label(), List.of()), offered));
-    return Stream.concat(toShapes, possibleRenames(places, byLabel.keySet())).toList();
+    Stream<Objection> toRenames =
+        possibleRenames(places, byLabel.keySet())
+            .filter(it -> !typesWithComputedFields.contains(it.earlier().type()));
+    return Stream.concat(toShapes, toRenames).toList();
   }
 
   /** A field that is gone while a new one comes may be that one, whose values would be hidden. */
