@@ -222,9 +222,10 @@ class JavaPlacesTest {
           final Cell<Long> points = cell(%s, 0L);
           final String greeting = config("GREETING", "hello");
         }
-        """;
+        """
+            .formatted(name);
 
-    assertThat(load(source.formatted(name)).typesWithComputedFields())
+    assertThat(load(source).typesWithComputedFields())
         .isEqualTo(isComputed ? List.of("score") : List.of());
   }
 
