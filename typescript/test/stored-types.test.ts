@@ -258,6 +258,14 @@ test("messages, effects and the code of a package that hides fields are recorded
   expect(changed[0]!.shapes).not.toEqual(places[0]!.shapes);
 });
 
+test("this package's own code is not recorded, so a later release of it is no change", async () => {
+  const { manifest } = await buildFrom(
+    `export class Note extends t.YjsRoom { #count = this.cell("count", 0); }`,
+  );
+
+  expect(manifest.places.map(({ kind, name }) => `${kind} ${name}`)).toEqual(["CELL count"]);
+});
+
 test("a mapped type that may or may not keep a member's default is refused", async () => {
   const storing = (member: string, mapped: string) =>
     buildFrom(`${typeWith(`#a = this.map<{ [K in keyof Item]: ${mapped} }>("a");`)}

@@ -10,6 +10,9 @@ import { ShapeTable } from "./type-shapes.js";
 /** The host knows attachments as messages to a method of this name. */
 const ATTACHMENTS = "attachmentOf";
 
+/** They declare no fields, and their code changes with each release. */
+const OUR_CLASSES = ["DurableObject", "YjsRoom"];
+
 /** Finds all the places in which a project leaves values: fields, messages and effects. */
 export class Places {
   readonly #checker: ts.TypeChecker;
@@ -55,7 +58,7 @@ export class Places {
     const holder = { name, instance, given: this.#typeArgumentsIn(ancestry) };
     const classes = [...new Set(ancestry.flatMap((it) => it.getSymbol()?.declarations ?? []))]
       .filter(ts.isClassLike)
-      .filter((it) => it !== this.ours.get("DurableObject")!.valueDeclaration);
+      .filter((it) => !OUR_CLASSES.some((ours) => it === this.ours.get(ours)!.valueDeclaration));
     this.#holders.push(holder);
     const isOwn = (call: ts.Node) =>
       ts.findAncestor(call, (node) => classes.some((it) => it === node));
