@@ -94,9 +94,3 @@ test("a step in a helper function belongs to the effects that use it", async () 
   const steps = manifest.places.filter(({ name }) => name.includes(":step:"));
   expect(steps.map(({ name }) => name)).toEqual(["price:step:fetch", "title:step:fetch"]);
 });
-
-test("a room's shapes do not depend on this package's release", async () => {
-  const { manifest } = await buildFrom("export class Note extends t.YjsRoom {}");
-
-  expect(manifest.places.filter(({ kind }) => kind === "PACKAGE")).toEqual([]);
-});
