@@ -45,7 +45,7 @@ class ScrubTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aMoveWritesOrDeletesTheResultOfAnOpaqueKey_theKeyIsNotLeft(boolean writes) {
-    byte[] key = Rows.keyResult(1000, "order/1", "ann@example.com");
+    byte[] key = Rows.markedKeyResult(1000, "order/1", "ann@example.com");
     RowChange.Builder row = RowChange.newBuilder().setKey(ByteString.copyFrom(key));
     Change.Builder change = Change.newBuilder().setObject("order/1");
 
