@@ -114,6 +114,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Holding back what has ended a host](holding-back.md)
 - [Who waits on a late host](late-hosts.md)
 - [Cold hosts on small nodes](cold-hosts.md)
+- [Cold code on small nodes](cold-code.md)
 - [Merging a table's files](merging-tables.md)
 - [Moving objects between shards](moving-objects.md)
 - [Moving shares between shards](moving-shares.md)

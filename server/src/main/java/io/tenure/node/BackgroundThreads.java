@@ -25,7 +25,8 @@ import java.util.regex.Pattern;
  * <p>On a large node the compilers must keep their share. Code that they have thrown away is slow
  * until they are done, and the loops wait for locks that they hold. But the optimising compiler has
  * a whole thread however small the node is, and on two cores it took as much as all calls for
- * minutes. So on a small node it gets a smaller share. See journal/compiling-beside-calls.md.
+ * minutes. So on a small node it gets a smaller share, and the launcher keeps code from recording
+ * profiles that it has no time for. See journal/compiling-beside-calls.md and journal/cold-code.md.
  *
  * <p>The JVM and RocksDB start most of these threads, so they are found by name. See
  * journal/the-tail-at-peak.md.
