@@ -4,15 +4,17 @@ A tester found it.
 
 ## How it showed
 
-After a jurisdiction held, the archive outside still had its objects' idempotency keys as text, if their turns had made an independent call. An erasure scrubs with the same code.
+After a jurisdiction held, the archive outside still had its objects' idempotency keys as text, if their turns had made an independent call.
 
 ## Cause
 
-A scrubbed commit kept every deletion of one of the host's rows. The row of a call's log is named after the call's key. So is the row of a key's result, which a move deletes, and that deletion was kept too.
+The row of such a key's result is named after the key. The log records that row's deletion, and scrubbing kept every deletion outside the object's state.
 
 ## Fix
 
-A deletion stays only if a write of that row would. A purge also does this to what 0.4.0 has scrubbed.
+Scrubbing replaces that change by one that does nothing.
+
+The mark of such a key spells it out too, so an object that has gone into a jurisdiction now loses those marks. An erased object needs its marks, and they would have to be turned into hashes. That is open.
 
 ## Cost
 
@@ -20,4 +22,4 @@ None.
 
 ## Test
 
-`ScrubTest`.
+`ScrubTest`, which also has an expected failure for the marks.

@@ -19,7 +19,7 @@ check(async () => {
   await sleep(4000);
   const KEYS = /\w+-by-ann\d+@example\.com/g;
   say(`before, the archive has ${searchArchive(KEYS, `${tmp}/archive`).size} keys`);
-  const traffic = process.env.QUIET ? undefined : (async () => { while (!isOver) await pay(count++); })();
+  const traffic = process.env.TRAFFIC && (async () => { while (!isOver) await pay(count++); })();
   const declaration = command('jurisdiction', 'add', 'eu', '--regions=b,c,d', '--prefix=eu/', '--url', urlOf(b));
   if (await declaration.ended !== 0) throw new Error(declaration.output.slice(-300));
   say(declaration.lastLine);

@@ -63,7 +63,7 @@ final class Sieve {
     String object = piece.getObject();
     Erasure erasure = removals.erased().get(object);
     if (hasLeft(object, base.time(), base.time() + 1)) {
-      return Scrub.of(piece);
+      return Scrub.ofDeparted(piece);
     } else if (erasure == null || base.time() >= erasure.until()) {
       noteClean(object, erasure, base.time());
       return piece;
@@ -88,7 +88,7 @@ final class Sieve {
     if (change.hasShard()) {
       return change;
     } else if (hasLeft(object, time, time)) {
-      return Scrub.of(change);
+      return Scrub.ofDeparted(change);
     } else if (erasure == null || time > erasure.until()) {
       return change;
     }

@@ -51,22 +51,48 @@ public final class Scrub {
     Change.Builder left = change.toBuilder();
     if (change.hasCommit()) {
       left.setScrubbed(ofCommit(Commit.parse(change.getCommit())));
-    } else if (change.hasScrubbed()) {
-      // Format 5 has left the keys of deleted rows in it.
-      ScrubbedCommit again = ofCommit(Commit.parse(change.getScrubbed().getCommit()));
-      left.getScrubbedBuilder().setCommit(again.getCommit());
     } else if (change.hasLease()) {
       left.setLease(ofLease(change.getLease()));
     } else if (change.hasRow()
         && (changesOnlyDroppedState(change.getRow()) || isResultOfOpaqueKey(change.getRow()))) {
-      // The rows' keys are data too. What is left deletes a row that never exists.
-      ByteString state = ByteString.copyFrom(Rows.state(change.getObject()));
-      left.setRow(RowChange.newBuilder().setKey(state.concat(ByteString.copyFrom(new byte[1]))));
+      // The rows' keys are data too.
+      return withoutRow(change);
     } else if (change.getRow().hasValue()) {
       RowChange.Builder row = left.getRowBuilder().clearValue();
       ofRow(row.getKey(), change.getRow().getValue()).ifPresent(row::setValue);
     }
     return left.build();
+  }
+
+  /**
+   * For an object that has gone into a jurisdiction. No moment brings it back from here, so it
+   * needs no marks, which may spell out their keys.
+   */
+  public static ObjectPiece ofDeparted(ObjectPiece piece) {
+    return of(
+        piece.toBuilder()
+            .clearRows()
+            .addAllRows(piece.getRowsList().stream().filter(it -> !isMark(it.getKey())).toList())
+            .build());
+  }
+
+  public static Change ofDeparted(Change change) {
+    RowChange row = change.getRow();
+    return change.hasRow() && row.getEnd().isEmpty() && isMark(row.getKey())
+        ? withoutRow(change)
+        : of(change);
+  }
+
+  private static boolean isMark(ByteString key) {
+    return RowKey.of(key.toByteArray()) instanceof RowKey.KeyMarkRow;
+  }
+
+  /** What is left deletes a row that never exists. */
+  private static Change withoutRow(Change change) {
+    ByteString state = ByteString.copyFrom(Rows.state(change.getObject()));
+    return change.toBuilder()
+        .setRow(RowChange.newBuilder().setKey(state.concat(ByteString.copyFrom(new byte[1]))))
+        .build();
   }
 
   /**
@@ -187,12 +213,10 @@ public final class Scrub {
     Commit.Builder left =
         Commit.newBuilder().setEpoch(commit.epoch()).setSequence(commit.sequence());
     for (Entry write : commit.systemWrites()) {
-      // Even the key of a deleted row may be data, such as the idempotency key of a call's log.
-      Optional<ByteString> value = ofState(write.getKey(), write.getValue());
-      if (value.isPresent() && write.hasValue()) {
-        left.put(write.getKey(), value.get());
-      } else if (value.isPresent()) {
+      if (!write.hasValue()) {
         left.write(write);
+      } else {
+        ofState(write.getKey(), write.getValue()).ifPresent(it -> left.put(write.getKey(), it));
       }
     }
     left.rare()

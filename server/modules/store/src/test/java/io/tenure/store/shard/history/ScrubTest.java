@@ -5,42 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tenure.store.shard.rows.Rows;
 import io.tenure.wire.Change;
-import io.tenure.wire.Commit;
-import io.tenure.wire.Entry;
-import io.tenure.wire.MessageId;
+import io.tenure.wire.ObjectPiece;
 import io.tenure.wire.RowChange;
-import io.tenure.wire.ScrubbedCommit;
-import io.tenure.wire.StateKeys;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ScrubTest {
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aCommitDeletesRowsThatAreNamedAfterKeys_onlyDeletionsOfKeptRowsAreLeft(
-      boolean wasScrubbedByFormat5) {
-    ByteString decision = StateKeys.ofDecision(MessageId.getDefaultInstance());
-    Commit.Builder commit = Commit.newBuilder().setEpoch(1).setSequence(2);
-    for (byte kind : new byte[] {StateKeys.KEPT_ANSWER, StateKeys.CALL_LOG}) {
-      ByteString key =
-          ByteString.copyFrom(new byte[] {kind}).concat(ByteString.copyFromUtf8("ann@example.com"));
-      commit.write(Entry.newBuilder().setKey(key).build());
-    }
-    ByteString bytes =
-        commit.write(Entry.newBuilder().setKey(decision).build()).build().toByteString();
-    Change.Builder change = Change.newBuilder().setObject("order/1");
-
-    Change left =
-        Scrub.of(
-            wasScrubbedByFormat5
-                ? change.setScrubbed(ScrubbedCommit.newBuilder().setCommit(bytes)).build()
-                : change.setCommit(bytes).build());
-
-    assertThat(Commit.parse(left.getScrubbed().getCommit()).copyOfWrites())
-        .extracting(Entry::getKey)
-        .containsExactly(decision);
-    assertThat(Scrub.of(left)).isEqualTo(left);
-  }
+  private static final ByteString MARK =
+      ByteString.copyFrom(Rows.keyMark("order/1", "ann@example.com"));
+  private static final ObjectPiece MARKED =
+      ObjectPiece.newBuilder()
+          .setObject("order/1")
+          .addRows(ObjectPiece.Row.newBuilder().setKey(MARK))
+          .build();
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -52,5 +30,19 @@ class ScrubTest {
     Change left = Scrub.of(change.setRow(writes ? row.setValue(ByteString.EMPTY) : row).build());
 
     assertThat(left.getRow().getKey().toStringUtf8()).doesNotContain("ann@");
+  }
+
+  @Test
+  void anObjectHasGoneIntoAJurisdiction_noMarkSpellsOutItsKeys() {
+    RowChange.Builder row = RowChange.newBuilder().setKey(MARK).setValue(ByteString.EMPTY);
+    Change arrival = Change.newBuilder().setObject("order/1").setRow(row).build();
+
+    assertThat(Scrub.ofDeparted(MARKED).getRowsList()).isEmpty();
+    assertThat(Scrub.ofDeparted(arrival).getRow().getKey().toStringUtf8()).doesNotContain("ann@");
+  }
+
+  @Test
+  void anObjectIsErased_noMarkSpellsOutItsKeys_expectedToFail() {
+    assertThat(Scrub.of(MARKED).getRows(0).getKey()).isEqualTo(MARK);
   }
 }
