@@ -9,6 +9,7 @@ import io.tenure.api.ClientCall;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
 import io.tenure.api.Effect;
+import io.tenure.api.KeepsInstance;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.Rejected;
 import io.tenure.api.YjsRoom;
@@ -97,6 +98,47 @@ class YjsRoomTest {
     room.sendYjsUpdate(room.connect(), typing(2, "saved"));
 
     assertThat(textOf(room.yjsDocument())).contains("saved").doesNotContain("refused");
+  }
+
+  @KeepsInstance
+  public static class Essay extends YjsRoom {
+    private int unsavedEdits;
+
+    @Override
+    protected void onEdit() {
+      if (caller().orElseThrow().subject().equals("viewer")) {
+        throw new Rejected("a viewer may only read");
+      }
+      unsavedEdits++;
+    }
+
+    public int unsavedEdits() {
+      return unsavedEdits;
+    }
+  }
+
+  @Test
+  void aViewersDeletionChangesNothing_theKeptInstanceGoesOn() {
+    // Client 2 puts a format mark at the text's end, where it formats nothing.
+    byte[] spareMark = "\1\1\2\0\206\1\4\4bold\4true\0".getBytes(ISO_8859_1);
+    byte[] deletionOfMark = "\0\1\2\1\0\1".getBytes(ISO_8859_1);
+    byte[] deletionOfLetters = "\0\1\1\1\0\2".getBytes(ISO_8859_1);
+    var room = tenure.callAs("viewer", Map.of()).object(Essay.class, "x");
+    String viewer = room.connect();
+    tenure.callAs("editor", Map.of());
+    String editor = room.connect();
+    room.sendYjsUpdate(editor, typing(1, "hello"));
+    room.sendYjsUpdate(editor, spareMark);
+
+    room.sendYjsUpdate(viewer, deletionOfMark);
+    room.sendYjsUpdate(viewer, deletionOfMark);
+
+    assertThat(room.isOpen(viewer)).isTrue();
+    assertThat(room.call(Essay::unsavedEdits)).isEqualTo(2);
+    room.sendYjsUpdate(room.connect(), "\0\1\1\1\4\1".getBytes(ISO_8859_1));
+    assertThat(room.call(Essay::unsavedEdits)).as("a real deletion is an edit").isEqualTo(3);
+    assertThatThrownBy(() -> room.sendYjsUpdate(viewer, deletionOfLetters))
+        .hasMessage("a viewer may only read");
   }
 
   public static class Sealed extends YjsRoom {

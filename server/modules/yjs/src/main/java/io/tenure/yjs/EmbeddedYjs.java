@@ -8,9 +8,11 @@ import io.tenure.api.Rejected;
 import io.tenure.runtime.RoomDocument.Changes;
 import io.tenure.runtime.RoomDocument.Position;
 import io.tenure.wire.Hashes;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SequencedSet;
 
 /**
  * The document within an application's room. Its fields have names of their own, and the room's
@@ -21,9 +23,14 @@ final class EmbeddedYjs extends Yjs {
 
   private static final byte[] EMPTY_STATE = {0};
 
+  private static final int MOST_KNOWN_EDITORS = 1_000;
+
   private record Author(long client, long generation) {}
 
   private final Cell<Author> author = cell(fieldName("author"), Author.class);
+
+  /** Sockets whose news have reached the document. A hook's refusal of those ends this instance. */
+  private final SequencedSet<String> editors = new LinkedHashSet<>();
 
   @Override
   String fieldName(String name) {
@@ -38,7 +45,21 @@ final class EmbeddedYjs extends Yjs {
 
   @Override
   boolean admitsNews() {
-    return EmbeddedDocument.RUNNING.get().admitsNews();
+    EmbeddedDocument running = EmbeddedDocument.RUNNING.get();
+    boolean admits = running.admitsNews();
+    if (admits && running.hasEditHook) {
+      callingSocket().ifPresent(editors::addLast);
+      if (editors.size() > MOST_KNOWN_EDITORS) {
+        editors.removeFirst();
+      }
+    }
+    return admits;
+  }
+
+  @Override
+  boolean mayBeViewer() {
+    return EmbeddedDocument.RUNNING.get().hasEditHook
+        && callingSocket().filter(socket -> !editors.contains(socket)).isPresent();
   }
 
   /** A hook may refuse all edits of a viewer, whose client makes some deletions by itself. */

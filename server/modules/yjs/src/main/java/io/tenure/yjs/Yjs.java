@@ -83,6 +83,10 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs, SweptYjs {
   static final int CHUNK_BYTES = 256 << 10;
 
   private static final int CHUNKS_PER_TURN = 6;
+
+  /** A larger document is read for a live deletion only after a hook has refused that. */
+  private static final int MOST_CHUNKS_READ_AHEAD = 32;
+
   private static final int DELETIONS_PER_TURN = 45_000;
   private static final int BLOCKS_PER_PAGE = 128;
   private static final int MOST_UNFILED_DELETIONS = 4_096;
@@ -148,6 +152,11 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs, SweptYjs {
     return false;
   }
 
+  /** Whether the caller's deletions are worth reading the whole document for. */
+  boolean mayBeViewer() {
+    return false;
+  }
+
   /** Adds an update, or the {@linkplain Messages#notice notice} of a large one, to the events. */
   void announce(byte[] event) {
     emit(event);
@@ -160,7 +169,7 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs, SweptYjs {
    * and no order.
    */
   public Optional<String> edit(byte[] update) {
-    return take(update, /* refusesGaps= */ callingSocket().isPresent());
+    return editAll(List.of(update));
   }
 
   /** It usually reads nothing of the document. */
@@ -203,8 +212,38 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs, SweptYjs {
 
   /** Takes several edits, in order, and returns the first warning. */
   public Optional<String> editAll(List<byte[]> batch) {
-    List<String> warnings = batch.stream().flatMap(update -> edit(update).stream()).toList();
+    return takeAll(batch, /* refusesGaps= */ callingSocket().isPresent());
+  }
+
+  private Optional<String> takeAll(List<byte[]> batch, boolean refusesGaps) {
+    if (mayBeViewer() && takeIfNoEdit(batch)) {
+      return Optional.empty();
+    }
+    List<String> warnings = batch.stream().flatMap(it -> take(it, refusesGaps).stream()).toList();
     return warnings.stream().findFirst();
+  }
+
+  /** No hook may see a viewer's tidying, since a refusal ends a kept instance. */
+  private boolean takeIfNoEdit(List<byte[]> batch) {
+    MergedUpdates sent = MergedUpdates.withoutContent();
+    for (byte[] update : batch) {
+      ByteString bytes = ByteString.copyFrom(update);
+      if (unlessMalformed(() -> Messages.insertsAnything(bytes))) {
+        return false;
+      }
+      requireNothingDeletedIn(update, /* isWhole= */ true);
+      var _ = check(update);
+      sent.add(bytes);
+    }
+    dropKnownDeletions(sent);
+    if (sent.deletionCount() == 0) {
+      return true;
+    } else if (tally.get().nextChunk - oldestChunk() > MOST_CHUNKS_READ_AHEAD
+        || !areNoEdit(sent.deletions())) {
+      return false;
+    }
+    store(UpdateWriter.of(sent.deletions()).toByteArray());
+    return true;
   }
 
   /**
@@ -212,7 +251,7 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs, SweptYjs {
    */
   public void editIn(long life, List<byte[]> batch) {
     requireLife(life);
-    batch.forEach(update -> take(update, /* refusesGaps= */ true));
+    var _ = takeAll(batch, /* refusesGaps= */ true);
   }
 
   /** As {@link #restore}, unless the document that the client was shown has been deleted. */
