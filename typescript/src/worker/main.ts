@@ -9,6 +9,7 @@ import { quit, toHost } from "./frames.js";
 import { guardProcess } from "./guard.js";
 import { replaceTimerFunctions } from "./instance-timers.js";
 import { watchForMissingFiles } from "./missing-files.js";
+import { noteModuleIntervals } from "./module-intervals.js";
 import { types } from "./registry.js";
 import { turns } from "./running.js";
 import { offerSiteMark } from "./sites.js";
@@ -21,6 +22,7 @@ Error.stackTraceLimit = 30;
 offerSiteMark();
 if (role === "turns") {
   forbidFetch();
+  noteModuleIntervals();
   replaceTimerFunctions();
   adaptWebClassesOnFirstUse();
 }

@@ -14,6 +14,7 @@ import { isBloated, setInLeftover } from "./guard.js";
 import { InstanceTimers } from "./instance-timers.js";
 import { dropLastingInstances, type Kept, KeptInstances, lastingInstances } from "./instances.js";
 import * as leftovers from "./leftovers.js";
+import * as moduleIntervals from "./module-intervals.js";
 import { argumentsFor, carryOut, isPromise, methodIn } from "./orders.js";
 import { noteLoweredFields } from "./private-fields.js";
 import { types } from "./registry.js";
@@ -41,6 +42,7 @@ const instances = new KeptInstances();
 let running: Run | undefined;
 
 export function serveTurns(): void {
+  moduleIntervals.stopNotingIntervals();
   leftovers.trackLeftovers();
   skipWaitsOfFailedRuns();
   process.on("uncaughtException", strayError);
@@ -221,6 +223,16 @@ function closeOnceIdle(run: Run): void {
     if (pause) {
       void pause.then(() => succeed(run));
     } else {
+      closeOnceOnlyIntervalsRun(run);
+    }
+  }
+}
+
+function closeOnceOnlyIntervalsRun(run: Run): void {
+  if (run.turn.isOpen) {
+    moduleIntervals.setModuleIntervalsAside();
+    run.hasReturned = leftovers.isLoopOtherwiseIdle();
+    if (!run.hasReturned) {
       close(run);
     }
   }
@@ -268,6 +280,7 @@ function close(run: Run): void {
   if (run.turn.isOpen) {
     reportOnInstance(run);
     run.turn.isOpen = false;
+    moduleIntervals.restoreModuleIntervals();
     clearInterval(run.hurrying);
     run.isDisturbed = run.hasKeptInstance && run.turn.owner.isSpoiled === true;
     leftovers.cancelTimeoutsSoon();

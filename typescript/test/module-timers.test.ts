@@ -1,0 +1,15 @@
+import { expect, test } from "vitest";
+import { setUpTenure } from "tenure-objects/testing";
+import type { Hasher } from "./ticking/src/index.js";
+
+const tenure = setUpTenure({ folder: "test/ticking" });
+
+test("a module has an interval, and a turn still lasts until its work is done", async () => {
+  const hasher = tenure.object<Hasher>("hasher", "x");
+
+  for (const halves of [2, 4, 6]) {
+    await hasher.call("leaveAHash");
+
+    expect(await hasher.call("halvesAfterATick")).toBe(halves);
+  }
+});
