@@ -4,6 +4,7 @@ import { hasPrivateMembers, hiddenFieldsOf, STORES } from "./compiled-classes.js
 import { requireAttachedDefaults } from "./defaults.js";
 import { FieldTypes, type Holder } from "./field-types.js";
 import { BuildProblem } from "./problem.js";
+import { callsReachedFrom } from "./reached-calls.js";
 import type { Sites } from "./sites.js";
 import { ShapeTable } from "./type-shapes.js";
 
@@ -82,9 +83,7 @@ export class Places {
     );
     const effects = [
       ...declarations.flatMap((call) => this.#partsOfEffect(call)),
-      ...this.#calls
-        .filter((call) => this.#fields.calls(call, "EffectContext", "step"))
-        .map((call) => this.#resultOfStep(call, declarations)),
+      ...this.#resultsOfSteps(declarations),
     ];
     const sends = this.#sends.every((it) => it.isStringLiteral())
       ? [...new Set(this.#sends.map((it) => it.value))]
@@ -188,15 +187,27 @@ export class Places {
     }));
   }
 
-  /** A step outside its effect's declaration is known by its own name alone. */
-  #resultOfStep(call: ts.CallExpression, effects: ts.CallExpression[]): Place {
-    const effect = effects.find((it) => ts.findAncestor(call, (node) => node === it));
+  /** A step belongs to each effect that reaches it. If none is seen to, its name has to do. */
+  #resultsOfSteps(effects: ts.CallExpression[]): Place[] {
+    const steps = this.#calls.filter((call) => this.#fields.calls(call, "EffectContext", "step"));
+    if (steps.length === 0) {
+      return [];
+    }
+    const reached = effects.map((it) => callsReachedFrom(it, effects, this.#checker));
+    return steps.flatMap((step) => {
+      const owners = effects.filter((_, index) => reached[index]!.has(step));
+      const names = owners.length > 0 ? owners.map((it) => this.#nameGivenTo(it)) : ["*"];
+      return names.map((name) => this.#resultOfStep(step, name));
+    });
+  }
+
+  #resultOfStep(call: ts.CallExpression, effect: string): Place {
     const result = this.#checker.getAwaitedType(this.#checker.getTypeAtLocation(call))!;
     return {
       language: "TYPESCRIPT",
       type: "",
       kind: "EFFECT",
-      name: `${effect ? this.#nameGivenTo(effect) : "*"}:step:${this.#nameGivenTo(call)}`,
+      name: `${effect}:step:${this.#nameGivenTo(call)}`,
       version: 1,
       shapes: { 1: withoutDefaults(new ShapeTable([result], this.#checker)) },
     };
