@@ -221,6 +221,16 @@ public final class JsonMapping {
     }
   }
 
+  /** Members that are kept out of JSON are stored all the same, and so are in an export. */
+  static final class WithIgnoredMembers extends Introspector {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public boolean hasIgnoreMarker(MapperConfig<?> config, AnnotatedMember member) {
+      return false;
+    }
+  }
+
   /** Holds a record's members to the same rule as a method's parameters. */
   private static final class RequiredUnlessOptional extends Introspector {
     private static final long serialVersionUID = 1;

@@ -22,6 +22,9 @@ public final class WholeReading {
           .addHandler(new AddedNulls())
           .build();
 
+  private static final JsonMapper WITH_IGNORED_MEMBERS =
+      MAPPER.rebuild().annotationIntrospector(new JsonMapping.WithIgnoredMembers()).build();
+
   private WholeReading() {}
 
   /**
@@ -38,6 +41,20 @@ public final class WholeReading {
   public static Object read(String json, Type type, AbsentMembers rule) {
     ObjectReader reader = MAPPER.reader().withAttribute(AbsentMembers.class, rule);
     return read(reader, json, type, /* mayRoundFractions= */ false);
+  }
+
+  /**
+   * The same, but a member with {@code @JsonIgnore} gets its value if the JSON has one, as that of
+   * an import does. A class may have no mapping at all without that annotation, and is then read
+   * with it.
+   */
+  public static Object readStored(String json, Type type, AbsentMembers rule) {
+    try {
+      ObjectReader reader = WITH_IGNORED_MEMBERS.reader().withAttribute(AbsentMembers.class, rule);
+      return readWith(reader, json, type, /* mayRoundFractions= */ false);
+    } catch (JacksonException _) {
+      return read(json, type, rule);
+    }
   }
 
   private static Object read(
@@ -72,6 +89,7 @@ public final class WholeReading {
   /** Drops the classes that Jackson remembers. */
   public static void clearCaches() {
     MAPPER.clearCaches();
+    WITH_IGNORED_MEMBERS.clearCaches();
   }
 
   private static Object readWith(

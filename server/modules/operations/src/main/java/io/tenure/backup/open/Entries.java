@@ -6,6 +6,7 @@ import io.tenure.runtime.fields.FieldRow;
 import io.tenure.runtime.fields.FieldRow.CellValue;
 import io.tenure.runtime.fields.FieldRow.LogEntry;
 import io.tenure.runtime.fields.FieldRow.MapEntry;
+import io.tenure.runtime.json.Notes;
 import io.tenure.runtime.json.ShownValue;
 import io.tenure.runtime.shapes.Place.Language;
 import io.tenure.runtime.values.JsonText;
@@ -62,6 +63,9 @@ final class Entries {
         it -> {
           json.append(",\"value\":").append(it.json());
           it.version().ifPresent(version -> json.append(",\"version\":").append(version));
+          if (isExact && !it.notes().equals(Notes.NONE)) {
+            json.append(",\"notes\":").append(it.notes().toJson());
+          }
         });
     if (value.isEmpty() || (isExact && !value.get().isExact())) {
       stored(row.getValue(), json.append(','));

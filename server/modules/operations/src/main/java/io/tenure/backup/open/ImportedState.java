@@ -14,6 +14,7 @@ import io.tenure.runtime.fields.FieldRow.LogHead;
 import io.tenure.runtime.fields.FieldRow.MapEntry;
 import io.tenure.runtime.fields.FieldRow.MapHead;
 import io.tenure.runtime.json.ImportedField;
+import io.tenure.runtime.json.Notes;
 import io.tenure.runtime.shapes.Place.Kind;
 import io.tenure.runtime.sql.SqliteFile;
 import io.tenure.wire.Entry;
@@ -76,11 +77,11 @@ final class ImportedState {
 
   void add(Members entry) throws IOException {
     if (entry.has("cell")) {
-      entry.allowOnly("cell", "value", "version", "stored");
+      entry.allowOnly("cell", "value", "version", "notes", "stored");
       String cell = fieldOf(entry, Kind.CELL);
       put(new CellValue(cell).storedKey(), valueOf(entry, cell));
     } else if (entry.has("map")) {
-      entry.allowOnly("map", "key", "value", "version", "stored");
+      entry.allowOnly("map", "key", "value", "version", "notes", "stored");
       String map = fieldOf(entry, Kind.MAP);
       maps.add(map);
       if (entry.json().size() > 1) {
@@ -143,8 +144,10 @@ final class ImportedState {
     }
     require(json.isPresent(), "its entry lacks a 'value'");
     if (version.isPresent()) {
-      return field.of(json.get(), version.getAsInt());
+      return field.of(
+          json.get(), version.getAsInt(), Notes.parse(entry.json().getOrDefault("notes", "[]")));
     }
+    require(!entry.has("notes"), "with 'notes' it needs its 'version'");
     return origin == Origin.EXPORT_WITHOUT_VERSIONS
         ? field.ofStoredText(json.get())
         : field.of(json.get());
@@ -158,7 +161,7 @@ final class ImportedState {
       logs.put(log, new Extent(entry.count("size"), entry.count("size")));
       return;
     }
-    entry.allowOnly("log", "index", "value", "version", "stored");
+    entry.allowOnly("log", "index", "value", "version", "notes", "stored");
     long next = before == null ? 0 : before.size();
     long index = entry.has("index") ? entry.count("index") : next;
     require(before == null || index == next, "a log's entries must come in order, without a gap");

@@ -46,10 +46,15 @@ public final class ImportedField {
 
   /** Takes JSON without white space, as do the other methods. */
   public ByteString of(String json, int version) {
+    return of(json, version, Notes.NONE);
+  }
+
+  public ByteString of(String json, int version, Notes notes) {
     require(
         versions.isEmpty() || versions.contains(version),
         "the deployed code reads only its versions " + versions);
     if (language == Language.JAVA) {
+      require(notes.equals(Notes.NONE), "only a TypeScript value has 'notes'");
       require(kind == Place.Kind.CELL || !json.equals("null"), "Java stores no null there");
       return ValueCodec.ofJson(ByteString.copyFromUtf8(json), version);
     }
@@ -58,7 +63,7 @@ public final class ImportedField {
     IllegalArgumentException misfit = null;
     for (List<Shape> shapes : versions.isEmpty() ? List.of(ANYTHING) : shapesOf(version)) {
       try {
-        stored.add(Marks.withVersion(ScriptPlacing.of(value, shapes), version));
+        stored.add(Marks.withVersion(ScriptPlacing.of(value, shapes, notes), version));
       } catch (IllegalArgumentException e) {
         misfit = e;
       }

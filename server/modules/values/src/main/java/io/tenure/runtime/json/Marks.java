@@ -44,7 +44,7 @@ final class Marks {
     return json.contains("\"$\":");
   }
 
-  static Tree of(String kind, Tree content) {
+  static Members of(String kind, Tree content) {
     Map<String, Tree> mark = new LinkedHashMap<>();
     mark.put("$", new Text(kind));
     mark.put("v", content);
@@ -53,9 +53,10 @@ final class Marks {
 
   /** An object with a member "$" of its own must not pass for a mark. */
   static Tree object(Map<String, Tree> members) {
-    if (!members.containsKey("$")) {
-      return new Members(members);
-    }
+    return members.containsKey("$") ? objectInMark(members) : new Members(members);
+  }
+
+  static Members objectInMark(Map<String, Tree> members) {
     List<Tree> pairs = new ArrayList<>();
     members.forEach((name, value) -> pairs.add(new Items(List.of(new Text(name), value))));
     return of("Object", new Items(pairs));
@@ -107,7 +108,7 @@ final class Marks {
     return true;
   }
 
-  private static Collection<Tree> partsOf(Tree tree) {
+  static Collection<Tree> partsOf(Tree tree) {
     return switch (tree) {
       case Items items -> items.all();
       case Members members -> members.byName().values();
@@ -116,7 +117,7 @@ final class Marks {
   }
 
   /** Empty unless it is a mark. */
-  private static String kindOf(Tree tree) {
+  static String kindOf(Tree tree) {
     return tree instanceof Members(Map<String, Tree> mark)
             && mark.get("$") instanceof Text(String kind)
             && KINDS.contains(kind)

@@ -19,6 +19,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 
 /**
@@ -50,18 +51,20 @@ final class ScriptPlacing {
   }
 
   private final List<Shape> table;
+  private final Notes notes;
 
   /** Without these, each option of a recursive union would place all below it again. */
   private final Map<Integer, IdentityHashMap<Tree, Object>> choices = new HashMap<>();
 
-  private ScriptPlacing(List<Shape> table) {
+  private ScriptPlacing(List<Shape> table, Notes notes) {
     this.table = table;
+    this.notes = notes;
   }
 
   /** Throws an {@link IllegalArgumentException} that names the part which does not fit. */
-  static Tree of(Tree value, List<Shape> table) {
+  static Tree of(Tree value, List<Shape> table, Notes notes) {
     try {
-      return new ScriptPlacing(table).place(value, 0).stored();
+      return notes.addTo(new ScriptPlacing(table, notes).place(value, 0).stored());
     } catch (Misfit e) {
       String part = e.path.isEmpty() ? "it" : "its '%s'".formatted(e.path.substring(1));
       throw new IllegalArgumentException(Limits.shorten(part + " " + e.getMessage()), e);
@@ -92,7 +95,10 @@ final class ScriptPlacing {
     }
   }
 
-  private static Placed asScalar(Tree value, String name) throws Misfit {
+  private Placed asScalar(Tree value, String name) throws Misfit {
+    require(
+        !name.equals("bytes") || notes.classOfBytes().isPresent(),
+        "may be a Buffer or a Uint8Array. Leave only one of these in the 'notes'");
     Tree stored =
         switch (value) {
           case Text text -> fromText(text, name);
@@ -104,14 +110,16 @@ final class ScriptPlacing {
   }
 
   /** Null if it is not of that type. */
-  private static Tree fromText(Text text, String type) {
+  private Tree fromText(Text text, String type) {
     try {
       return switch (type) {
         case "string" -> text;
         case "number" -> Marks.NO_NUMBERS.contains(text.value()) ? Marks.of(type, text) : null;
         case "bytes" -> {
           byte[] bytes = Base64.getDecoder().decode(text.value());
-          yield Marks.of("Uint8Array", new Text(Base64.getEncoder().encodeToString(bytes)));
+          yield Marks.of(
+              notes.classOfBytes().orElseThrow(),
+              new Text(Base64.getEncoder().encodeToString(bytes)));
         }
         case "Date" -> {
           Instant time = OffsetDateTime.parse(text.value()).toInstant();
@@ -258,6 +266,7 @@ final class ScriptPlacing {
               || declared.getValue().ifAbsent() != Shape.IfAbsent.UNKNOWN,
           "lacks '" + declared.getKey() + "'");
     }
+    requireNoRenamedMember(members, shape);
     Map<String, Tree> stored = new LinkedHashMap<>();
     long cost = 0;
     for (Map.Entry<String, Tree> member : members.entrySet()) {
@@ -267,6 +276,28 @@ final class ScriptPlacing {
       cost += part.cost() + (position.isEmpty() ? COST_OF_UNDECLARED_MEMBER : 0);
     }
     return new Placed(Marks.object(stored), cost);
+  }
+
+  /** A reader refuses such an object, and the code could then not even replace it. */
+  private void requireNoRenamedMember(Map<String, Tree> members, Shape.Struct shape) throws Misfit {
+    Optional<String> further =
+        members.keySet().stream()
+            .filter(it -> !shape.members().containsKey(it) && !notes.explainsUndeclared(it))
+            .findFirst();
+    if (further.isEmpty()) {
+      return;
+    }
+    for (Map.Entry<String, Shape.Member> declared : shape.members().entrySet()) {
+      String name = declared.getKey();
+      if (declared.getValue().ifAbsent() == Shape.IfAbsent.IMPLIED
+          && !members.containsKey(name)
+          && !notes.mayExplainAbsent(name)) {
+        throw new Misfit(
+            "",
+            "has '%1$s' and lacks '%2$s', so that may have been renamed. If it was not, add \"+%1$s\" to the entry's 'notes'"
+                .formatted(further.get(), name));
+      }
+    }
   }
 
   private static void require(boolean holds, String otherwise) throws Misfit {

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
  * @param version empty if its language is unknown and matters. The JSON is then the stored text
  * @param isExact whether an import makes the same value of just the JSON and the version
  */
-public record ShownValue(String json, OptionalInt version, boolean isExact) {
+public record ShownValue(String json, OptionalInt version, Notes notes, boolean isExact) {
   /**
    * Empty if JSON cannot show it.
    *
@@ -26,19 +26,21 @@ public record ShownValue(String json, OptionalInt version, boolean isExact) {
     if (json.isPresent() && isText && Marks.mayBeIn(json.get())) {
       Optional<Language> known = language.get();
       if (known.isEmpty()) {
-        return Optional.of(new ShownValue(json.get(), OptionalInt.empty(), false));
+        return Optional.of(new ShownValue(json.get(), OptionalInt.empty(), Notes.NONE, false));
       } else if (known.get() == Language.TYPESCRIPT) {
         return withoutMarks(json.get());
       }
     }
-    return json.map(it -> new ShownValue(it, OptionalInt.of(ValueCodec.versionOf(stored)), isText));
+    return json.map(
+        it -> new ShownValue(it, OptionalInt.of(ValueCodec.versionOf(stored)), Notes.NONE, isText));
   }
 
   private static Optional<ShownValue> withoutMarks(String stored) {
     try {
       Marks.Versioned whole = Marks.versioned(Tree.parse(stored));
       String json = Marks.plain(whole.value()).toString();
-      return Optional.of(new ShownValue(json, OptionalInt.of(whole.version()), false));
+      return Optional.of(
+          new ShownValue(json, OptionalInt.of(whole.version()), Notes.of(whole.value()), false));
     } catch (IllegalArgumentException _) {
       return Optional.empty();
     }

@@ -15,7 +15,7 @@ final class StoredJson {
 
   static Object read(String json, Type type) {
     try {
-      return WholeReading.read(json, type, SentDefaults.RULE);
+      return WholeReading.readStored(json, type, SentDefaults.RULE);
     } catch (RefusedMember e) {
       throw UnfitValue.of("it " + e.predicate(), e);
     } catch (JacksonException e) {

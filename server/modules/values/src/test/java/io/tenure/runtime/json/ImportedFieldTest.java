@@ -3,12 +3,16 @@ package io.tenure.runtime.json;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.google.protobuf.ByteString;
 import io.tenure.runtime.shapes.Place.Kind;
 import io.tenure.runtime.shapes.Place.Language;
 import io.tenure.runtime.shapes.Shape;
+import io.tenure.runtime.shapes.Shape.IfAbsent;
 import io.tenure.runtime.values.DeclaredTypes;
 import io.tenure.runtime.values.ValueCodec;
+import io.tenure.runtime.values.ValueJson;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +44,95 @@ class ImportedFieldTest {
 
   private static ValueCodec codecOf(Class<?> type) {
     return new ValueCodec(new DeclaredTypes(type.getClassLoader()), type);
+  }
+
+  record User(String owner, @JsonIgnore String hash, @JsonIgnore int logins) {}
+
+  static final class Login {
+    String owner;
+    @JsonIgnore String hash = "unset";
+  }
+
+  /** Its {@code nick} is optional. */
+  private static final ImportedField CONTACT =
+      script(
+          List.of(
+              new Shape.Struct(
+                  Map.of(
+                      "owner",
+                      new Shape.Member(1, IfAbsent.UNKNOWN),
+                      "nick",
+                      new Shape.Member(1, IfAbsent.IMPLIED)),
+                  OptionalInt.empty()),
+              new Shape.Scalar("string")));
+
+  private static final ImportedField FILES =
+      script(List.of(new Shape.Container("array", List.of(1)), new Shape.Scalar("bytes")));
+
+  /** Shows what is stored as an export does, and imports that with another owner. */
+  private static String edit(ImportedField field, String stored) {
+    ShownValue shown =
+        ShownValue.of(ByteString.copyFromUtf8(stored), () -> Optional.of(Language.TYPESCRIPT))
+            .orElseThrow();
+    return field
+        .of(shown.json().replace("ann", "bob"), 1, Notes.parse(shown.notes().toJson()))
+        .toStringUtf8();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"$":"Object","v":[["owner","ann"]],"notes":["-nick"]}
+          {"$":"Object","v":[["owner","ann"],["locale","de"]],"notes":["-nick","+locale"]}
+          {"owner":"ann"}
+          """)
+  void oneMemberIsEdited_theValueKeepsJustItsWritersNotes(String stored) {
+    assertThat(edit(CONTACT, stored)).isEqualTo(stored.replace("ann", "bob"));
+  }
+
+  @Test
+  void aMemberMayHaveBeenRenamed_theValueIsRefusedAsItsReaderWould() {
+    assertThatThrownBy(() -> CONTACT.of("{\"owner\":\"ann\",\"nik\":\"a\"}"))
+        .hasMessageContaining("has 'nik' and lacks 'nick'");
+  }
+
+  @Test
+  void aValueWithBytesIsEdited_theyKeepTheirClass_orItIsRefused() {
+    String buffer = "{\"$\":\"Buffer\",\"v\":\"aGk=\"}";
+    String array = buffer.replace("Buffer", "Uint8Array");
+    for (String stored : List.of("[" + buffer + "]", "[" + array + "]")) {
+      assertThat(edit(FILES, stored)).isEqualTo(stored);
+    }
+    assertThatThrownBy(() -> edit(FILES, "[" + buffer + "," + array + "]"))
+        .hasMessageContaining("may be a Buffer or a Uint8Array");
+  }
+
+  @JsonIgnoreProperties("hash")
+  record Account(String owner, String hash) {}
+
+  @Test
+  void aStoredMemberIsNamedInJsonIgnoreProperties_itKeepsItsValue_expectedToFail() {
+    ByteString json = ByteString.copyFromUtf8("{\"owner\":\"ann\",\"hash\":\"secret\"}");
+    assertThatThrownBy(
+            () ->
+                assertThat(codecOf(Account.class).decode(json))
+                    .isEqualTo(new Account("ann", "secret")))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void aJavaValueHasMembersThatJsonIgnores_theyKeepTheirValues_andMayBeAbsent() {
+    ValueCodec users = codecOf(User.class);
+    String shown = ValueJson.of(users.encode(new User("ann", "secret", 2), 1)).orElseThrow();
+    ByteString bare = ByteString.copyFromUtf8("{\"owner\":\"ann\"}");
+    ByteString login = ByteString.copyFromUtf8("{\"owner\":\"ann\",\"hash\":\"secret\"}");
+
+    assertThat(users.decode(ByteString.copyFromUtf8(shown.replace("ann", "bob"))))
+        .isEqualTo(new User("bob", "secret", 2));
+    assertThat(((Login) codecOf(Login.class).decode(login)).hash).isEqualTo("secret");
+    assertThat(((Login) codecOf(Login.class).decode(bare)).hash).isEqualTo("unset");
   }
 
   @ParameterizedTest
@@ -77,7 +170,7 @@ class ImportedFieldTest {
     String date = "[{\"$\":\"Date\",\"v\":5}]";
     assertThat(ANY.ofStoredText(date).toStringUtf8()).isEqualTo(date);
     assertThat(ShownValue.of(ANY.of(date, 1), () -> Optional.of(Language.TYPESCRIPT)))
-        .contains(new ShownValue(date, OptionalInt.of(1), false));
+        .contains(new ShownValue(date, OptionalInt.of(1), Notes.NONE, false));
     assertThatThrownBy(() -> ANY.of(date)).hasMessageContaining("'version'");
   }
 
