@@ -5,8 +5,9 @@ package io.tenure.wire;
  *
  * @param erasures how often the object has been erased. A purge takes what came before that
  * @param hadNoState it had none when this command erased it
+ * @param needsPurge false if it is not erased, or its final purge has been ordered
  */
-public record Erased(Stage stage, long erasures, boolean hadNoState) {
+public record Erased(Stage stage, long erasures, boolean hadNoState, boolean needsPurge) {
   /** How far one command has got with one object. */
   public enum Stage {
     /** It has work under way, and was to be left alone in that case. */
@@ -20,11 +21,16 @@ public record Erased(Stage stage, long erasures, boolean hadNoState) {
     DONE
   }
 
+  /** Whether a repeat would delete nothing more, so that the next purge is the last. */
+  public boolean isFinal() {
+    return stage == Stage.DONE || stage == Stage.WRITTEN_SINCE;
+  }
+
   /**
    * An edge of format 5 reads the members {@code erasures}, {@code empty} and {@code unfinished}.
    */
   public String toJson() {
-    return "{\"stage\":\"%s\",\"erasures\":%s,\"empty\":%s,\"unfinished\":%s}"
-        .formatted(stage, erasures, hadNoState, stage != Stage.DONE);
+    return "{\"stage\":\"%s\",\"erasures\":%s,\"empty\":%s,\"unfinished\":%s,\"needsPurge\":%s}"
+        .formatted(stage, erasures, hadNoState, stage != Stage.DONE, needsPurge);
   }
 }

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -172,6 +173,24 @@ class ErasureTest {
     assertThat(nameOf(bob)).isEqualTo(KEPT);
     operator.run(0, "erase", "patient/bob", "--no-wait");
     assertThat(nameOf(bob)).isEmpty();
+  }
+
+  @Test
+  void aLaterLifeHasMoved_andTheErasureIsCheckedAgain_itsHistoryStays() {
+    start();
+    edge().insist(with(GONE, bob, "admit"));
+    operator.run(0, "erase", "patient/bob", "--id=ticket");
+    edge().insist(with(KEPT, bob, "admit"));
+    Call move = Call.of("POST", bob.adminPath() + "/move").withBody("{\"home\": \"b\"}");
+    edge().insist(move.withKey("unused")).value();
+    edge().insist(with(KEPT, bob, "admit"));
+    String then = "--at=" + Instant.now();
+
+    operator.run(0, "erase", "patient/bob", "--id=ticket");
+
+    String archive = cluster.folder().resolve("archive").toString();
+    operator.run(0, "restore", archive, then, "--object=patient/bob", "--as=patient/then");
+    assertThat(nameOf(new Name("patient", "then"))).isEqualTo(KEPT);
   }
 
   @Test

@@ -38,6 +38,10 @@ record Erasure(Turn turn, Runnable deletion) {
     ErasureRecord stored =
         OutboxRows.parse(ErasureRecord.parser(), turn.get(StateKeys.ERASURE_RECORD));
     ErasureRecord.Builder record = stored.toBuilder();
+    if (request.getPurgedCount() != 0) {
+      record.setPurgedCount(Math.max(stored.getPurgedCount(), request.getPurgedCount()));
+      return save(stored, record, /* isWrittenSince= */ false, /* hadNoState= */ false);
+    }
     Optional<Made> earlier =
         stored.getMadeList().stream()
             .filter(it -> request.hasCommand() && it.getCommand() == request.getCommand())
@@ -45,7 +49,7 @@ record Erasure(Turn turn, Runnable deletion) {
     boolean hasWork = UnfinishedWork.isIn(turn);
     if (earlier.isEmpty() && hasWork && request.getWaitsForWork()) {
       closeRawSockets();
-      return new Erased(Stage.POSTPONED, 0, /* hadNoState= */ false);
+      return new Erased(Stage.POSTPONED, 0, /* hadNoState= */ false, /* needsPurge= */ false);
     }
     boolean hadNoState = earlier.map(Made::getFoundNoState).orElseGet(this::hasNoState);
     boolean isWrittenSince = earlier.isPresent() && stored.hasLeftWork() && !isBlank(stored);
@@ -58,10 +62,22 @@ record Erasure(Turn turn, Runnable deletion) {
     if (!record.getNextSender().isEmpty()) {
       record.setNextSender(IncomingMessage.forgetReasonsOfFailures(turn, record.getNextSender()));
     }
+    return save(stored, record, isWrittenSince, hadNoState);
+  }
+
+  private Erased save(
+      ErasureRecord stored,
+      ErasureRecord.Builder record,
+      boolean isWrittenSince,
+      boolean hadNoState) {
     if (!record.build().equals(stored)) {
       turn.put(StateKeys.ERASURE_RECORD, record.build().toByteString());
     }
-    return new Erased(stageOf(record, isWrittenSince), record.getCount(), hadNoState);
+    return new Erased(
+        stageOf(record, isWrittenSince),
+        record.getCount(),
+        hadNoState,
+        /* needsPurge= */ record.getPurgedCount() != record.getCount());
   }
 
   private static Stage stageOf(ErasureRecord.Builder record, boolean isWrittenSince) {

@@ -14,21 +14,23 @@ import io.tenure.wire.EraseRequest;
 import io.tenure.wire.Erased;
 import io.tenure.wire.Formats;
 import io.tenure.wire.Hashes;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** {@code /v1/admin/erasures}, and {@code GET /v1/admin/erasures/{round}}. */
-record EraseRoute(ClusterControls cluster, HttpConnection client) {
+record EraseRoute(ClusterControls cluster, HttpConnection client, Executor loop) {
   private static final String PATH = "/v1/admin/erasures";
   private static final Pattern PATHS = Pattern.compile(PATH + "(/[0-9]{1,18})?");
 
@@ -76,11 +78,20 @@ record EraseRoute(ClusterControls cluster, HttpConnection client) {
     Set<String> objects = objectsIn(body);
     EraseRequest request = requestIn(body);
     requireUpgradedCluster();
+    return ask(edge, objects, _ -> request, said -> purge(edge, said, request));
+  }
+
+  /** Goes on only once every object has answered. */
+  private CompletableFuture<EncodedResponse> ask(
+      Lane edge,
+      Collection<String> objects,
+      Function<String, EraseRequest> requests,
+      Function<Map<String, Erased>, CompletableFuture<EncodedResponse>> next) {
     Map<String, CompletableFuture<Result>> results = new LinkedHashMap<>();
     for (String object : objects) {
       var result = new CompletableFuture<Result>();
       results.put(object, result);
-      edge.call(client.share, Invocation.erase(object, request), result::complete);
+      edge.call(client.share, Invocation.erase(object, requests.apply(object)), result::complete);
     }
     return CompletableFuture.allOf(results.values().toArray(CompletableFuture[]::new))
         .thenCompose(
@@ -93,32 +104,57 @@ record EraseRoute(ClusterControls cluster, HttpConnection client) {
                         it ->
                             completedFuture(
                                 Responses.of(new Result(it.code(), it.value(), "", 0, true))))
-                    .orElseGet(() -> purge(results)));
+                    .orElseGet(() -> next.apply(read(results))));
   }
 
-  private CompletableFuture<EncodedResponse> purge(Map<String, CompletableFuture<Result>> results) {
+  private static Map<String, Erased> read(Map<String, CompletableFuture<Result>> results) {
     Map<String, Erased> said = new LinkedHashMap<>();
-    Map<String, Long> erasures = new LinkedHashMap<>();
     results.forEach(
         (object, result) -> {
           JsonNode json = JsonMapper.shared().readTree(result.join().value().toStringUtf8());
-          var erased =
+          said.put(
+              object,
               new Erased(
                   Erased.Stage.valueOf(json.path("stage").asString()),
                   json.path("erasures").asLong(),
-                  json.path("empty").asBoolean());
-          said.put(object, erased);
-          if (erased.stage() != Erased.Stage.POSTPONED) {
+                  json.path("empty").asBoolean(),
+                  json.path("needsPurge").asBoolean()));
+        });
+    return said;
+  }
+
+  /**
+   * A second purge for one erasure would take the history of a later life that has moved. So the
+   * objects are told of their final one, and a repeat's round leaves them out.
+   */
+  private CompletableFuture<EncodedResponse> purge(
+      Lane edge, Map<String, Erased> said, EraseRequest request) {
+    if (said.values().stream().allMatch(it -> it.stage() == Erased.Stage.POSTPONED)) {
+      return completedFuture(Responses.json(ErasureAnswer.of(0, said)));
+    }
+    Map<String, Long> erasures = new LinkedHashMap<>();
+    said.forEach(
+        (object, erased) -> {
+          if (erased.needsPurge()) {
             erasures.put(object, erased.erasures());
           }
         });
-    return (erasures.isEmpty() ? completedFuture(OptionalLong.of(0)) : cluster.purge(erasures))
-        .thenApply(
+    return cluster
+        .purge(erasures)
+        .thenComposeAsync(
             round ->
                 round.isPresent()
-                    ? Responses.json(ErasureAnswer.of(round.getAsLong(), said))
-                    : late(
-                        "the objects are deleted, but no coordinator could order their purge yet; ask again"));
+                    ? ask(
+                        edge,
+                        erasures.keySet().stream().filter(it -> said.get(it).isFinal()).toList(),
+                        it -> request.toBuilder().setPurgedCount(erasures.get(it)).build(),
+                        _ ->
+                            completedFuture(
+                                Responses.json(ErasureAnswer.of(round.getAsLong(), said))))
+                    : completedFuture(
+                        late(
+                            "the objects are deleted, but no coordinator could order their purge yet; ask again")),
+            loop);
   }
 
   private static JsonNode parse(ByteString body) throws Refusal {

@@ -149,7 +149,7 @@ final class Routes {
       return;
     }
     if (EraseRoute.has(path)) {
-      var route = new EraseRoute(cluster(), client);
+      var route = new EraseRoute(cluster(), client, loop);
       boolean erases = EraseRoute.erases(path) && !request.method().equals(GET);
       allow(request, erases ? POST : GET);
       (erases ? route.erase(edge(), bodyOf(request)) : route.status(path))

@@ -1,0 +1,13 @@
+# Checking an erasure again destroyed later history
+
+A tester found it, before the release of `erase --id`.
+
+An erased name was written afresh and moved to another shard. `erase` with the same id deleted nothing, but no moment since the move could be exported or restored any more.
+
+Every request ordered a purge. The new shard had no mark of the first one, and cannot tell the rows of an object that has arrived from erased ones.
+
+The edge now tells each object that the final purge of its erasure is in the map, before it answers. A repeat leaves such objects out of its purge. It still has a round, which may be empty. Rounds end in their order, so the repeat waits for the first purge and collects every receipt again. Storing the first round's number was the other option, but that means nothing in a restored cluster.
+
+The cost is one more commit for each erased object. A command that is cut off between the order and that commit purges twice, and so does one whose object still has work under way. A cluster that is restored from a backup taken during the purge needs a new `erase`, without the id.
+
+The test is `ErasureTest.aLaterLifeHasMoved_…`, and the script is `checks/defects/history-fixes/checking-an-erasure-again-destroys-later-history.js`.
