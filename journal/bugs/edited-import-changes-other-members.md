@@ -15,4 +15,6 @@ Java's stored JSON is first read without regard to `@JsonIgnore`. If that fails,
 
 The cost is the notes' bytes in an export, and a second attempt at some stored JSON. If that attempt succeeds, ignored members are still dropped, as when one has been edited to a value of the wrong type. So is a stored member that `@JsonIgnoreProperties` names.
 
+Where the declared type does not say what a part is, an edited value still gets what its JSON looks like. A `Date` under `unknown` becomes text, and a record in Java's `Object` becomes a map.
+
 The tests are in `ImportedFieldTest`, and the scripts are `checks/defects/history-fixes/edited-import-*.js`.

@@ -91,7 +91,7 @@ public final class JsonMapping {
 
   private JsonMapping() {}
 
-  private static class Introspector extends JacksonAnnotationIntrospector {
+  static class Introspector extends JacksonAnnotationIntrospector {
     private static final long serialVersionUID = 1;
 
     /** A pattern that the author chose stays lenient, because a strict reader refuses "yyyy". */

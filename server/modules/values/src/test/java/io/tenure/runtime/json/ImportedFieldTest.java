@@ -109,6 +109,12 @@ class ImportedFieldTest {
         .hasMessageContaining("may be a Buffer or a Uint8Array");
   }
 
+  @Test
+  void aDateOfNoDeclaredTypeIsBesideAnEdit_itStaysADate_expectedToFail() {
+    assertThat(edit(ANY, "[\"ann\",{\"$\":\"Date\",\"v\":0}]"))
+        .isEqualTo("[\"bob\",\"1970-01-01T00:00:00Z\"]");
+  }
+
   @JsonIgnoreProperties("hash")
   record Account(String owner, String hash) {}
 
