@@ -26,6 +26,9 @@ These give a wrong answer, or keep data that should be gone:
 | A salvage [takes users' data for a record](bugs/search-takes-users-data-for-a-record.md) if the start of the last one is wiped out | Empty that disk | `RecordSearchTest` |
 | A named call applies again after its alarm has thrown, or a deploy has renamed it. Work that 02eea3b8 left half done [can pay once more](named-calls.md), and [two kinds of first-format retry](old-keys.md) apply twice | Catch failures in such alarms | None |
 | An added Java member [gets a wrong default](declared-defaults.md) if a constructor overrides a nonzero initializer from an argument of another name | Write a migration | None |
+| In an edited line of an export, a part whose type is not declared becomes what its JSON looks like, and a member that `@JsonIgnoreProperties` names is dropped | Change such values by a method | `ImportedFieldTest` |
+| By reading, a kept instance's turn is saved without unawaited work if a module keeps Node's loop going by other means than `setInterval` | Await all work | None |
+| By reading, `erase --id` purges again if the first command was cut off after ordering the purge, and not at all in a cluster restored from a backup taken during it. The archive may keep an erased life's opaque idempotency key | Erase without the id in such a cluster | None |
 | A TypeScript message gets no default for a member that has `?` and takes null | Check for `undefined` | `arguments.test.ts` |
 | `restore --object` does not compare the backup's shapes with the code. `dev` can misread what is first written during a deploy. Code that drops a migration and has exactly the former type passes for a rollback. Calls between objects have no recorded shape | Run `check-values` | None |
 | A majority of wrong clocks misdates the history | Keep clocks right | `HistoryClockTest` |

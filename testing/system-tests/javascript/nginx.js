@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -12,9 +12,19 @@ const SHIPPED = new URL("../../../deploy/nginx.conf", import.meta.url);
 const TEMPORARY_FILES = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
 
 /** Returns its URL. `change` may alter the configuration, and nginx stops when the test ends. */
-export async function startNginx(t, { edges, certificates, change = (text) => text }) {
+export async function startNginx(t, options) {
+  // Another process may take a free port before nginx does.
+  for (let attempt = 0; attempt < 5; attempt++) {
+    const port = await freePort();
+    if (await startsOn(port, t, options)) {
+      return `https://127.0.0.1:${port}`;
+    }
+  }
+  assert.fail("nginx does not start");
+}
+
+async function startsOn(port, t, { edges, certificates, change = (text) => text }) {
   const folder = mkdtempSync(join(tmpdir(), "tenure-nginx-"));
-  const port = await freePort();
   const site = change(readFileSync(SHIPPED, "utf8"))
     .replace(/edge-(\d)\.example:7400/g, (_, number) => new URL(edges[number - 1]).host)
     .replace("listen 443", `listen 127.0.0.1:${port}`)
@@ -36,12 +46,11 @@ export async function startNginx(t, { edges, certificates, change = (text) => te
     rmSync(folder, { recursive: true });
   });
 
-  const url = `https://127.0.0.1:${port}`;
-  while (!(await fetch(url).catch(() => false))) {
-    assert.equal(nginx.exitCode, null, "nginx has stopped");
+  // It writes this file once it listens.
+  while (!existsSync(join(folder, "nginx.pid")) && nginx.exitCode === null) {
     await setTimeout(50, undefined, { signal: t.signal });
   }
-  return url;
+  return nginx.exitCode === null;
 }
 
 async function freePort() {
