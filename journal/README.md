@@ -169,6 +169,11 @@ The accounts of single bugs are in [bugs/](bugs).
 - [An older jar reads a newer jar's values](rollbacks.md)
 - [A rolling restart under load](rolling-restarts.md)
 - [The round that halves the cost of a request](round-of-0.4.0.md)
+- [The bug round after 0.4.0](round.md)
+- [Recorded SQL migrations](recorded-migrations.md)
+- [The archive belongs to the cluster](the-archive-belongs-to-the-cluster.md)
+- [One JSON form for stored values](values-as-json.md)
+- [An edge or a host shows that it has an admin token](warrants.md)
 - [Routing by share, and the planner that moves shares](routing-by-share.md)
 - [Running object code](running-object-code.md)
 - [Reads from the last saved state](saved-reads.md)

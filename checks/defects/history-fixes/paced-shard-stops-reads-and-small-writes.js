@@ -1,7 +1,7 @@
 // Happens: the archive's folder takes 1.5 MB/s, and eight clients write 8 MB a call to their own objects. Once the shard is paced, a tiny write to another object waits 20 s and more, and plain reads of an object that nobody writes get 503.
 // Should: the bulk writers are slowed, and "a flood never stops other objects' writes for 10 s". Reads add nothing to the archive. With --control the folder is not slowed.
 const { execFileSync } = require('child_process');
-const { check, defect, control, say, sleep, tmp, jar, Cluster, THREE_NODES, write, must, request, ARCHIVE, FLAGS, together } = require('./lib');
+const { check, defect, control, sleep, tmp, jar, Cluster, THREE_NODES, write, must, request, ARCHIVE, FLAGS, together } = require('./lib');
 
 check(async () => {
   execFileSync('cc', ['-shared', '-fPIC', '-o', `${tmp}/slow.so`, `${__dirname}/lib/slow-place.c`, '-ldl']);
