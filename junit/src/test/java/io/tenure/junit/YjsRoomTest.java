@@ -117,22 +117,28 @@ class YjsRoomTest {
     }
   }
 
-  /** Expected to fail: see journal/bugs/viewers-tidying-ends-a-kept-rooms-instance.md. */
   @Test
-  void aViewersDeletionChangesNothing_theKeptInstanceGoesOn_expectedToFail() {
-    byte[] deletion = "\0\1\1\1\0\2".getBytes(ISO_8859_1);
+  void aViewersDeletionChangesNothing_theKeptInstanceGoesOn() {
+    // Client 2 puts a format mark at the text's end, where it formats nothing.
+    byte[] spareMark = "\1\1\2\0\206\1\4\4bold\4true\0".getBytes(ISO_8859_1);
+    byte[] deletionOfMark = "\0\1\2\1\0\1".getBytes(ISO_8859_1);
+    byte[] deletionOfLetters = "\0\1\1\1\0\2".getBytes(ISO_8859_1);
     var room = tenure.callAs("viewer", Map.of()).object(Essay.class, "x");
     String viewer = room.connect();
     tenure.callAs("editor", Map.of());
     String editor = room.connect();
     room.sendYjsUpdate(editor, typing(1, "hello"));
-    room.sendYjsUpdate(editor, deletion);
-    assertThat(room.call(Essay::unsavedEdits)).isEqualTo(2);
+    room.sendYjsUpdate(editor, spareMark);
 
-    room.sendYjsUpdate(viewer, deletion);
+    room.sendYjsUpdate(viewer, deletionOfMark);
+    room.sendYjsUpdate(viewer, deletionOfMark);
 
     assertThat(room.isOpen(viewer)).isTrue();
-    assertThat(room.call(Essay::unsavedEdits)).as("the bug still shows").isZero();
+    assertThat(room.call(Essay::unsavedEdits)).isEqualTo(2);
+    room.sendYjsUpdate(room.connect(), "\0\1\1\1\4\1".getBytes(ISO_8859_1));
+    assertThat(room.call(Essay::unsavedEdits)).as("a real deletion is an edit").isEqualTo(3);
+    assertThatThrownBy(() -> room.sendYjsUpdate(viewer, deletionOfLetters))
+        .hasMessage("a viewer may only read");
   }
 
   public static class Sealed extends YjsRoom {

@@ -91,7 +91,7 @@ public final class JsonMapping {
 
   private JsonMapping() {}
 
-  private static class Introspector extends JacksonAnnotationIntrospector {
+  static class Introspector extends JacksonAnnotationIntrospector {
     private static final long serialVersionUID = 1;
 
     /** A pattern that the author chose stays lenient, because a strict reader refuses "yyyy". */
@@ -218,6 +218,16 @@ public final class JsonMapping {
           base == Object.class
               ? standard.withFieldVisibility(JsonAutoDetect.Visibility.ANY)
               : standard);
+    }
+  }
+
+  /** Members that are kept out of JSON are stored all the same, and so are in an export. */
+  static final class WithIgnoredMembers extends Introspector {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public boolean hasIgnoreMarker(MapperConfig<?> config, AnnotatedMember member) {
+      return false;
     }
   }
 
