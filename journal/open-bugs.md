@@ -29,6 +29,7 @@ These give a wrong answer, or keep data that should be gone:
 | In an edited line of an export, a part whose type is not declared becomes what its JSON looks like, and a member that `@JsonIgnoreProperties` names is dropped | Change such values by a method | `ImportedFieldTest` |
 | By reading, a kept instance's turn is saved without unawaited work if a module keeps Node's loop going by other means than `setInterval` | Await all work | None |
 | By reading, `erase --id` purges again if the first command was cut off after ordering the purge, and not at all in a cluster restored from a backup taken during it. The archive may keep an erased life's opaque idempotency key | Erase without the id in such a cluster | None |
+| An object's first migration [runs anew at every read](bugs/first-migration-runs-anew-at-every-read.md) until it writes to its database | Seed random values in a method | `programs/first-migration-runs-anew-at-every-read` |
 | A TypeScript message gets no default for a member that has `?` and takes null | Check for `undefined` | `arguments.test.ts` |
 | `restore --object` does not compare the backup's shapes with the code. `dev` can misread what is first written during a deploy. Code that drops a migration and has exactly the former type passes for a rollback. Calls between objects have no recorded shape | Run `check-values` | None |
 | A majority of wrong clocks misdates the history | Keep clocks right | `HistoryClockTest` |
@@ -126,6 +127,8 @@ None of these loses a write or gives a wrong answer.
 | A turn of over 1.5 s makes a transfer start again. Each transfer of 512 MiB [reads its source's whole table](splitting-in-rounds.md#what-is-left), so a shard with tens of GiB of small objects sheds them slowly | Grow before shards are that large | `TransferWaitsTest` |
 | A TypeScript turn that calls `openSockets()` [costs three times](../docs/raw-sockets.md#speed) as much as one that emits | Use `emit` where clients allow that | None |
 | A large direct message or raw broadcast goes to a gateway [once for each lane behind it](gateways.md#a-testers-runs). Beyond 128 MiB in all, that gateway's rooms subscribe again, and their raw sockets close | Emit large data as an event | None |
+| A steady, slow reader of a stream [is cut off](bugs/steady-slow-reader-of-a-stream-is-cut-off.md) | Read ahead | `programs/steady-slow-reader-of-a-stream-is-cut-off` |
+| A client [blames its clock](bugs/client-blames-its-clock-for-a-long-stream.md) for a repeated stream | Use a plain HTTP client | `programs/client-blames-its-clock-for-a-long-stream` |
 | A streamed response stays open while its effect's `onEffect` keeps throwing | Mend the hook | None |
 | A restore, and a move or backup of very small rows, [run at only 16 to 31 MiB/s](pipelined-transfer.md#what-limits-the-rate) on four or five shared cores | Allow for that time | None |
 | One object's messages need [over 10 s to reach 100,000 others](alarms.md#loads-set-the-pace-of-a-fan-out) | Send from several objects | `OutboxBacklogTest` |
