@@ -1,6 +1,6 @@
 // Happens: a client reads an effect's stream of 20 MiB without a pause, at the 16 KB/s of an MP3 that is played. After about 70 s the edge takes it for stalled, and breaks the stream.
 // Should: a slow client slows the effect, and only one that takes nothing for a minute is cut off. (With --control it reads 160 KB/s.)
-const { check, defect, control, say, until, Cluster, THREE_NODES, SMALL, must, read, newKey, jar } = require('./lib');
+const { check, defect, control, until, Cluster, THREE_NODES, SMALL, must, read, newKey, jar } = require('./lib');
 
 check(async () => {
   const { a } = await Cluster.start(THREE_NODES, { apps: [await jar('Radio.java')], ...SMALL }), rate = +process.env.RATE || (control ? 160000 : 16000);
