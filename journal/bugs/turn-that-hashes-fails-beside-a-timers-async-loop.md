@@ -4,5 +4,5 @@
 - **How it showed:** An async method of a kept instance awaited `crypto.subtle` and left a timer. It got 500, and the instance ended. No release had this.
 - **Cause:** The timer was still armed in Node, whose loop then looked busy. For that case the turn waited for all of the instance's async callbacks, even those of other turns.
 - **Fix:** A method's timers are disarmed when it returns. If a module keeps Node's loop going, only a timer's turn waits, until a callback ends or sets a timer.
-- **Left:** With such a module, and an async callback that waits for a later timer, another timer's turn that uses `crypto` and sets no timer still waits until it fails. That is by reading, and has no test.
-- **Test:** `kept-instances.test.ts`.
+- **Again:** A further tester showed that a plain callback's turn still waited for another timer's async loop, if a module had an interval. Only an async callback's own turn waits now.
+- **Tests:** `kept-instances.test.ts` and `module-timers.test.ts`.

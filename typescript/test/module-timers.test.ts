@@ -13,3 +13,17 @@ test("a module has an interval, and a turn still lasts until its work is done", 
     expect(await hasher.call("halvesAfterATick")).toBe(halves);
   }
 });
+
+test.each(["compileInATimer", "hashInATimerBesideALoop"] as const)(
+  "%s: the timer's turn is saved whole",
+  async (method) => {
+    const hasher = tenure.object<Hasher>("hasher", method);
+
+    for (const halves of [2, 4, 6]) {
+      await hasher.call(method);
+      await tenure.advance(1000);
+
+      expect(await hasher.call("halvesAfterATick")).toBe(halves);
+    }
+  },
+);

@@ -112,13 +112,19 @@ export class InstanceTimers {
           this.#pause();
         });
         this.#unfinished.add(ending);
+      } else {
+        this.#isInCallback = false;
       }
     }
   }
 
+  isInAsyncCallback(): boolean {
+    return this.#isInCallback && this.#unfinished.size > 0;
+  }
+
   /** Undefined unless this turn runs an async callback. It settles when that ends or sets a timer. */
   callbackPaused(): Promise<void> | undefined {
-    return this.#isInCallback && this.#unfinished.size > 0
+    return this.isInAsyncCallback()
       ? new Promise((resolve) => (this.#onPause = resolve))
       : undefined;
   }

@@ -215,7 +215,8 @@ function closeOnceIdle(run: Run): void {
   const timers = run.turn.owner.timers!;
   timers.endAwaiting();
   if (!leftovers.hasStartedOtherWork()) {
-    close(run);
+    // A callback may await work of the engine's own, which Node does not report.
+    (timers.isInAsyncCallback() ? closeOnceOnlyIntervalsRun : close)(run);
   } else if (leftovers.isLoopOtherwiseIdle()) {
     run.hasReturned = true;
   } else {
