@@ -30,6 +30,7 @@ These give a wrong answer, or keep data that should be gone:
 | By reading, a kept instance's turn is saved without unawaited work if a module keeps Node's loop going by other means than `setInterval` | Await all work | None |
 | By reading, `erase --id` purges again if the first command was cut off after ordering the purge, and not at all in a cluster restored from a backup taken during it. The archive may keep an erased life's opaque idempotency key | Erase without the id in such a cluster | None |
 | An object's first migration [runs anew at every read](bugs/first-migration-runs-anew-at-every-read.md) until it writes to its database | Seed random values in a method | `programs/first-migration-runs-anew-at-every-read` |
+| [Five finds in the second fixes](bugs/what-the-second-fixes-have-left.md): a forgery that reads independently, two faults of edited imports, erased objects' keys in the archive, and a larger write behind a paced flood | See the known issues | The scripts in `second-fixes/` |
 | A TypeScript message gets no default for a member that has `?` and takes null | Check for `undefined` | `arguments.test.ts` |
 | `restore --object` does not compare the backup's shapes with the code. `dev` can misread what is first written during a deploy. Code that drops a migration and has exactly the former type passes for a rollback. Calls between objects have no recorded shape | Run `check-values` | None |
 | A majority of wrong clocks misdates the history | Keep clocks right | `HistoryClockTest` |

@@ -15,6 +15,7 @@ No tester lost an acknowledged write from a running cluster.
 | The fixes of the history and erasure | 6 | Mended. The fixes had caused five. The worst wrote an archive in mid-upgrade that 0.4.0 could not read |
 | The fixes of storage, credentials and outages | 0 | Two sentences of the manual were wrong |
 | A record against the promises | 4 | Mended. One was that archive again |
+| The fixes of those fixes | 7 | Two, of async timers, are mended, and that has had no tester. [Five are open](bugs/what-the-second-fixes-have-left.md) |
 
 The record had five runs on four regions, two of them across the rolling upgrade, with 119,000 attempts and 40 faults. It did not judge the limits on time, since its cores were full, nor sites, TLS, clocks, disks' faults, imports or whole restores.
 
