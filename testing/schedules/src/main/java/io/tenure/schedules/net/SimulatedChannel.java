@@ -47,7 +47,10 @@ public final class SimulatedChannel extends AbstractChannel {
   }
 
   private void pollSoon() {
-    if (!isPollDue && isRegistered()) {
+    if (isRegistered() && eventLoop().isShutdown()) {
+      // A loop closes its real sockets as it ends, such as a rehearsal's, but knows none of these.
+      doClose();
+    } else if (!isPollDue && isRegistered()) {
       isPollDue = true;
       eventLoop().execute(this::poll);
     }
