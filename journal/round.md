@@ -44,7 +44,7 @@ The record had five runs on four regions, two of them across the rolling upgrade
 
 - Several open bugs have no test that is expected to fail. The open bugs say "None" for them. Others have only a script.
 - Some new tests were not seen to fail without their change: the first Java tests of Yjs rooms and of recorded migrations, `RenewedIdSecretTest`, `PurgeProgressTest`, `OldCursorTest`, and most of `ArchivePlannerTest` and of the snapshots of fields.
-- A second reader compared every changed test with 0.4.0's, and found four that had become weaker. They are as strict again. The later change to how `nginx.js` finds a port has had no second reader.
+- A second reader compared every changed test with 0.4.0's, and found four that had become weaker. They are as strict again. Another checked the later fixes of two harnesses: [nginx's port](bugs/two-nginx-tests-share-a-port.md) and [a simulated socket](bugs/simulated-socket-outlives-its-loop.md).
 - The stricter gate for `vouch` has passed 143 seeds of `schedules --rounds vouching`. It should have a few hundred.
 - Buckets with versions were tested only against mocks.
 

@@ -37,9 +37,14 @@ async function startsOn(port, t, { edges, certificates, change = (text) => text 
 
   const nginx = spawn("nginx", ["-p", folder, "-c", "nginx.conf"], {
     env: { PATH: `${process.env.PATH}:/usr/sbin` },
-    stdio: "inherit",
+    stdio: ["ignore", "inherit", "pipe"],
   });
-  const exit = once(nginx, "exit");
+  let said = "";
+  nginx.stderr.on("data", (text) => {
+    said += text;
+    process.stderr.write(text);
+  });
+  const exit = once(nginx, "close");
   t.after(async () => {
     nginx.kill("SIGKILL");
     await exit;
@@ -50,7 +55,12 @@ async function startsOn(port, t, { edges, certificates, change = (text) => text 
   while (!existsSync(join(folder, "nginx.pid")) && nginx.exitCode === null) {
     await setTimeout(50, undefined, { signal: t.signal });
   }
-  return nginx.exitCode === null;
+  if (nginx.exitCode === null) {
+    return true;
+  }
+  await exit;
+  assert.match(said, /Address already in use/, "nginx has stopped");
+  return false;
 }
 
 async function freePort() {
