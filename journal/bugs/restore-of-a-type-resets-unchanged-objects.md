@@ -14,6 +14,10 @@ It compared sequence numbers, which also rise when a commit stores only the resu
 
 Where the numbers differ, `Present` compares the digests of both states, and the numbers of their events.
 
+## What is left
+
+A Yjs room erases deleted text some seconds after it has gone quiet, which changes its state. By reading, a restore to a moment within those seconds therefore sets it back. The script now waits for that before it takes its moment.
+
 ## Cost
 
 It reads both states of each object that has had a commit.

@@ -13,7 +13,7 @@ check(async () => {
   await until(20, () => String(other.text) === 'hello', 'the edit');
   for (const it of [author, other]) it.provider.disconnect();
   await must(write(a, 'register/quiet/set', { value: 1 }));
-  await sleep(3000);
+  await sleep(20000); // The room erases the deleted text once it is quiet, which changes its state.
   const past = await moment();
   if (!control) {
     author.provider.connect();
