@@ -690,3 +690,9 @@ These ran side by side. The suite used the same cores, at a higher priority, unt
 | `./tenure torture storm`, after the suite | 9 | | Kept. All of the lost host's 30,000 objects took writes again within 3.9 s, and none failed |
 
 So of the four commands, only `known` kept every promise. No run lost or doubled a write, or gave a wrong answer. The two long commands have not run on the final code, nor on ten quiet cores. The other further runs, the layouts with sites and the run with operators were not made.
+
+## After the first fixes to 0.4.0
+
+`--pin --cores 2 --rate 1200 --faults known` at 8b5ee55e **kept every promise that it exercised,** with 733,917 requests. The longest owed wait was 3.6 s, in `all-killed:503`. The longest wait of any kind was 18.7 s in that same fault, since the check owes nothing while nodes are not ready.
+
+It had ten cores of its own, but the machine's other cores ran the suite and then defect scripts. It is the first run in which the launcher gave these nodes only the quick compiler. The other three commands have not run whole on this code.
