@@ -68,7 +68,7 @@ None of these loses a write or gives a wrong answer.
 | Tens of thousands of senders to one receiver hold up their hosts | Send to several | `limits/many-senders-to-one-receiver-hold-up-their-hosts` |
 | Reads get slower with each entry that a turn or a queue has removed | Take entries in pages | `limits/turn-that-takes-entries-one-by-one-is-quarantined`, `limits/queue-slows-with-every-entry-that-has-passed` |
 | Kept rooms end each other below their limits, and tldraw's rooms do not survive photos | Give hosts more heap | `connect/kept-rooms-end-each-other-below-their-limits`, `connect/tldraw-room-loops-on-a-pasted-photo`, `connect/tldraw-room-with-ten-photos-never-opens-again` |
-| A restarted host is swamped beside an idle standby | Restart a few nodes at a time | `waits/restarted-host-is-swamped-beside-an-idle-standby`, which shows it only on busy cores |
+| A restarted host is swamped beside an idle standby | Restart a few nodes at a time | `waits/restarted-host-is-swamped-beside-an-idle-standby` |
 | For a replica that is stuck on a running node, `--repair-after` starts afresh with each leading coordinator | Drain that node | None |
 | A region is lost at peak. Its last objects are back after 7 to 8 s, and [after more than 10 s](../BENCHMARKS.md#this-release) if the survivors' machine also loses a tenth of its cores | Leave [room](../docs/sizing.md) | None. `./tenure bench peak-region-loss` shows it |
 | Sites restart together on a machine that is short of cores. Calls through them [waited 10 to 12 s](gateways.md#a-testers-runs), probably since their code is still cold | Restart sites a few at a time | The check from outside, with `--layout gateways` |

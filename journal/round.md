@@ -2,6 +2,22 @@
 
 This page says where the round stands, and what is left. [The changelog](../CHANGELOG.md) lists what is mended, and [the open bugs](open-bugs.md) what is not. The work on speed has not begun.
 
+## The checks
+
+- **The suite** passed on a fresh clone of 827872a8, with 7,578 tests in 19 minutes. Only the journal has changed since. The run before it had met [a fault of the schedules' harness](bugs/simulated-socket-outlives-its-loop.md).
+- **[The check from outside](outside-runs.md#after-the-first-fixes-to-040)** kept every promise with `--faults known`. The longest owed wait was 3.6 s, and the longest of any kind 18.7 s, after all nodes were killed.
+- **70 of the 78 scripts** that 0.4.0's testers left exit with 0. Each ran once, most of them beside the suite. `archive/restore-of-a-type-resets-unchanged-objects` is not among them: it needs the longer set-up of its copy here, and then passes. All 39 scripts of mended later finds that were run again exit with 0.
+- `big-room-starves-its-edge` had a wait of 1.4 s on eight cores of its own, where 0.4.0 had 27 to 37.
+
+These seven still show their bugs:
+
+| Script | What it showed |
+|---|---|
+| `waits/restarted-host-is-swamped-beside-an-idle-standby` | A write waited 21.4 s, on eight cores of its own beside four other scripts. 0.4.0 had 24 to 51 s on a busy machine, and 9.1 s on a quiet one. The wait was not traced |
+| `limits/many-senders-to-one-receiver-hold-up-their-hosts` | An unrelated message waited 56 s, on four cores beside the suite |
+| `limits/turn-that-takes-entries-one-by-one-is-quarantined`, `limits/queue-slows-with-every-entry-that-has-passed` | Their objects are quarantined |
+| `connect/kept-rooms-end-each-other-below-their-limits`, and the two of tldraw's photos | Sockets are closed again and again |
+
 ## What the testers found
 
 No tester lost an acknowledged write from a running cluster.
