@@ -60,6 +60,9 @@ public final class LostVerdict {
             0,
             step("t.0", TOLD, Kind.PAY, 5),
             step("t.1", UNTOLD, Kind.PAY, 5)));
+    for (int waits = 0; waits < 100 && lostVerdicts == 0; waits++) {
+      world.runFor(100);
+    }
     world.runFor(1000);
     network.loses =
         message -> {

@@ -117,6 +117,26 @@ final class Stage {
         };
   }
 
+  /** Of the next two calls between objects, the first leaves only with the second. */
+  void holdFirstCallUntilSecond() {
+    SimNetwork.Forger usual = network.forger;
+    List<Runnable> held = new ArrayList<>();
+    network.forger =
+        (from, to, message) -> {
+          if (message instanceof Call call && call.hasOrigin()) {
+            if (held.isEmpty()) {
+              held.add(() -> network.outbox(from).send(to, call));
+              network.loses = call::equals;
+            } else {
+              network.forger = usual;
+              mend();
+              held.getFirst().run();
+            }
+          }
+          return usual.replace(from, to, message);
+        };
+  }
+
   void mend() {
     network.loses = _ -> false;
   }

@@ -267,6 +267,7 @@ class TransactionsTest {
 
   @Test
   void alarmsCallEachOther_aConflictCountsAsNoAttempt() {
+    stage.holdFirstCallUntilSecond();
     stage.start("a", deed("alarm", call("c", add()), call("c", add()), call("b", add())));
     stage.start(
         "b", deed("alarm", call("d", add()), call("a", add()), call("a", add()), call("c", add())));

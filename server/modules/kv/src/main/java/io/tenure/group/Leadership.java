@@ -35,6 +35,11 @@ public final class Leadership {
     return leads;
   }
 
+  /** Whether this replica runs in that node's process. */
+  public boolean isOn(String other) {
+    return node.equals(other);
+  }
+
   public long term() {
     return leader.getTerm();
   }

@@ -28,14 +28,10 @@ public final class ProposalBatcher {
     FOLLOWS_GAP
   }
 
-  // All tenancies send on this node's beat. Their batches arrive together, give or take this.
-  private static final long OTHER_LOOPS_NANOS = 800_000;
-  private static final long OTHER_HOSTS_NANOS = 1_200_000;
-
   private static final int ENTRY_BYTES = 1 << 20;
   private static final int MOST_BARRIERS = 100_000;
 
-  private record Logged(String host, long batch, long entry) {}
+  private record Logged(long batch, long entry) {}
 
   private record Barrier(long entry, Runnable then) {}
 
@@ -60,7 +56,7 @@ public final class ProposalBatcher {
     this.log = log;
     this.loop = loop;
     this.leadership = leadership;
-    this.entryPace = new EntryPace(loop, this::stragglersNanos, this::propose);
+    this.entryPace = new EntryPace(loop, this::propose);
   }
 
   /** The number of the only batch of this tenancy that {@link #offer} would log. */
@@ -72,9 +68,8 @@ public final class ProposalBatcher {
     Batch batch = command.getBatch();
     long expected = nextOf(batch.getTenancy(), lastApplied);
     if (batch.getNumber() == expected) {
-      latestByTenancy.put(
-          batch.getTenancy(), new Logged(command.getHost(), expected, next.getNumber()));
-      entryPace.logged(operations, latestByTenancy.size());
+      latestByTenancy.put(batch.getTenancy(), new Logged(expected, next.getNumber()));
+      entryPace.logged(batch.getTenancy(), leadership.isOn(command.getHost()), operations);
       add(command);
       boolean isFirstCopy = highestByTenancy.getOrDefault(batch.getTenancy(), 0L) < expected;
       highestByTenancy.merge(batch.getTenancy(), expected, Math::max);
@@ -111,20 +106,6 @@ public final class ProposalBatcher {
     }
     barriers.add(new Barrier(next.getNumber(), task));
     entryPace.request();
-  }
-
-  /** A tenancy that has a batch on its way will probably send one on this beat too. */
-  private long stragglersNanos() {
-    String host = null;
-    boolean isOneMissing = false;
-    boolean hasSeveralHosts = false;
-    for (Logged logged : latestByTenancy.values()) {
-      isOneMissing |= logged.entry() != next.getNumber();
-      hasSeveralHosts |= host != null && !host.equals(logged.host());
-      host = logged.host();
-    }
-    long loopsNanos = Math.min(OTHER_LOOPS_NANOS, beat().periodNanos() / 2);
-    return !isOneMissing ? 0 : hasSeveralHosts ? OTHER_HOSTS_NANOS : loopsNanos;
   }
 
   /** Whatever was proposed before this entry has been applied by now, or never will be. */

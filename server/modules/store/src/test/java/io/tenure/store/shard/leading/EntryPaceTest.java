@@ -11,8 +11,7 @@ class EntryPaceTest {
   private static final long MILLISECOND = 1_000_000;
 
   private final ManualLoop loop = new ManualLoop();
-  private long stragglersNanos;
-  private final EntryPace pace = new EntryPace(loop, () -> stragglersNanos, this::propose);
+  private final EntryPace pace = new EntryPace(loop, this::propose);
   private int entries;
 
   @Test
@@ -41,7 +40,6 @@ class EntryPaceTest {
   void replicasAreFarAndCoresIdle_anEntryOfALightLoadWaitsForNothing() {
     loop.cpu = CpuLoad.LIGHT;
     pace.applied(30 * MILLISECOND, 0);
-    stragglersNanos = MILLISECOND;
 
     request(10);
 
@@ -50,25 +48,66 @@ class EntryPaceTest {
 
   @Test
   void hostsKeepABeat_anEntryWaitsUntilItsLastBatchHasCome_orIsLate() {
-    pace.applied(30 * MILLISECOND, 0);
-    for (int i = 0; i < 100; i++) {
-      pace.logged(5, 3);
-      loop.runFor(1);
-    }
-    stragglersNanos = MILLISECOND;
-    request(1);
-    assertThat(entries).isZero();
+    keepBeat(1, 2);
 
-    stragglersNanos = 0;
-    request(1);
+    send(1);
+    assertThat(entries).isZero();
+    send(2);
     assertThat(entries).isEqualTo(1);
 
     loop.runFor(4);
-    stragglersNanos = MILLISECOND;
-    request(1);
+    send(1);
+    loop.runFor(1);
     assertThat(entries).isEqualTo(1);
     loop.runFor(1);
     assertThat(entries).isEqualTo(2);
+    send(2);
+    assertThat(entries).as("the late batch does not wait").isEqualTo(3);
+  }
+
+  @Test
+  void aHostFallsSilent_soonNoEntryWaitsForIt() {
+    keepBeat(1, 2);
+    for (int i = 0; i < 3; i++) {
+      send(1);
+      loop.runFor(4);
+    }
+    entries = 0;
+
+    send(1);
+
+    assertThat(entries).isOne();
+  }
+
+  @Test
+  void anEntryWithoutWorkIsWanted_itGoesWithTheNextBeat_orAfterOneIfNoneComes() {
+    keepBeat(1);
+
+    request(1);
+    assertThat(entries).isZero();
+    send(1);
+    assertThat(entries).isEqualTo(1);
+
+    loop.runFor(1);
+    request(1);
+    loop.runFor(5);
+    assertThat(entries).isEqualTo(2);
+  }
+
+  private void keepBeat(long... tenancies) {
+    pace.applied(30 * MILLISECOND, 0);
+    for (int i = 0; i < 100; i++) {
+      for (long tenancy : tenancies) {
+        send(tenancy);
+      }
+      loop.runFor(4);
+    }
+    entries = 0;
+  }
+
+  private void send(long tenancy) {
+    pace.logged(tenancy, /* isLocal= */ false, 5);
+    loop.runFor(0);
   }
 
   private void request(int times) {
