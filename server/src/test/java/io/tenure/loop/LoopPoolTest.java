@@ -169,6 +169,30 @@ class LoopPoolTest {
     }
   }
 
+  @Test
+  void aLoopThatGoesFirstGivesWay_itsNextTurnWaitsInLine() {
+    var own = new LoopPool("one", 1);
+    try (var usual = own.newLoop();
+        var hurried = own.newLoop()) {
+      hurried.goFirst();
+      int passed = 0;
+      for (int i = 0; i < 100; i++) {
+        var usualHasRun = new CompletableFuture<Void>();
+        var hasPassed = new CompletableFuture<Boolean>();
+        hurried.execute(
+            () -> {
+              usual.execute(() -> usualHasRun.complete(null));
+              hurried.giveWay();
+              hurried.executeAfterOthers(() -> hasPassed.complete(!usualHasRun.isDone()));
+            });
+        usualHasRun.join();
+        passed += hasPassed.join() ? 1 : 0;
+      }
+
+      assertThat(passed).isLessThan(50);
+    }
+  }
+
   private static boolean passesAfterTurnOf(long turnNanos, Loop sender, Loop usual, Loop hurried) {
     var hasPassed = new CompletableFuture<Boolean>();
     var usualHasRun = new CompletableFuture<Void>();

@@ -65,6 +65,8 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
   /** A loop whose last turn was long neither goes first nor waits with its team. */
   volatile boolean wasBrief;
 
+  private boolean givesWay;
+
   /** The subclass must call {@link #start} once it is built. */
   protected CarriedLoop(LoopPool pool) {
     this.pool = pool;
@@ -131,6 +133,11 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
    */
   public final void goFirst() {
     isPassedByCommits = true;
+  }
+
+  /** For a task of a loop that goes first. Its next turn waits in line, as after a long one. */
+  public final void giveWay() {
+    givesWay = true;
   }
 
   /** For the loops of a pool that all run the same code. See {@link Team}. */
@@ -249,7 +256,8 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
       drop();
     } else {
       long endedNanos = next.readClock();
-      wasBrief = endedNanos - begunNanos < TURN_NANOS / 2;
+      wasBrief = !givesWay && endedNanos - begunNanos < TURN_NANOS / 2;
+      givesWay = false;
       release(endedNanos);
     }
   }

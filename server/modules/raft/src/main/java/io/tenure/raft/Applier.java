@@ -167,6 +167,9 @@ final class Applier implements Listener, AutoCloseable {
     try {
       while (!engine.latch.isBlown() && tryToStep()) {
         if (engine.nanoTime() - begunNanos > TURN_NANOS) {
+          if (!pace.isUrgent(committed.heldBytes())) {
+            context.runner().giveWay();
+          }
           nextTurn.request();
           return;
         }

@@ -7,7 +7,8 @@ import java.time.Duration;
 /**
  * Decides when a machine is woken for entries that have been committed. Nobody waits for a follower
  * to apply, and much of the cost is in waking up to cold caches. So a follower is woken once a
- * beat, which all groups share, unless much is waiting. Only the raft loop calls this.
+ * beat, which all groups share, unless much is waiting. Only the raft loop calls this, unless
+ * stated.
  */
 final class ApplyPace {
   static final Beat BEAT = Beat.atMost(Duration.ofMillis(100).toNanos());
@@ -15,7 +16,7 @@ final class ApplyPace {
 
   private final Loop raftLoop;
   private final Runnable wake;
-  private boolean isFollowing;
+  private volatile boolean isFollowing;
   private boolean isTimerSet;
   private long restUntilNanos;
 
@@ -30,8 +31,13 @@ final class ApplyPace {
     isFollowing = hasAnotherLeader;
   }
 
+  /** If so, applying goes ahead of the node's other work. Any thread may ask. */
+  boolean isUrgent(long waitingBytes) {
+    return !isFollowing || waitingBytes >= MOST_WAITING_BYTES;
+  }
+
   void committed(long waitingBytes) {
-    if (!isFollowing || waitingBytes >= MOST_WAITING_BYTES) {
+    if (isUrgent(waitingBytes)) {
       wake.run();
     } else if (!isTimerSet) {
       long restNanos = restUntilNanos - raftLoop.nanoTime();

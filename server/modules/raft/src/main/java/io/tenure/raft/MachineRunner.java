@@ -44,6 +44,11 @@ final class MachineRunner implements Receiver, AutoCloseable {
     return new EndOfPass(loop, work);
   }
 
+  /** For the loop. Nobody waits for what it does next. */
+  void giveWay() {
+    loop.giveWay();
+  }
+
   /** For the loop. Its table's failures blow this fuse. */
   void start(FailureLatch latch, Function<Loop, Machine> maker) {
     Life next = new Life(latch);

@@ -35,6 +35,16 @@ class ApplyPaceTest {
   }
 
   @Test
+  void applyingIsUrgent_unlessTheReplicaFollowsAndKeepsUp() {
+    assertThat(pace.isUrgent(1)).isTrue();
+
+    pace.follows(true);
+
+    assertThat(pace.isUrgent(ApplyPace.MOST_WAITING_BYTES - 1)).isFalse();
+    assertThat(pace.isUrgent(ApplyPace.MOST_WAITING_BYTES)).isTrue();
+  }
+
+  @Test
   void muchIsWaiting_aFollowerDoesNotWaitForTheBeat() {
     pace.follows(true);
     pace.committed(1);
