@@ -146,7 +146,8 @@ final class Feed {
       probeIfDue(nowNanos);
     } else if (nextIndex <= lastIndex) {
       long waitNanos = isAtEnd ? Slack.nextSendNanos(sentNanos, intervalNanos) - nowNanos : 0;
-      if (waitNanos >= Slack.LEAST_WAIT_NANOS) {
+      if (waitNanos >= Slack.LEAST_WAIT_NANOS
+          && !seat.log().tail.holdsAtLeast(Slack.FULL_BUNCH_BYTES, nextIndex, lastIndex)) {
         return waitNanos;
       }
       // A peer that is catching up must not wait for its disk any longer than it has to.

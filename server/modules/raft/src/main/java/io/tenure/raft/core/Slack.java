@@ -19,6 +19,12 @@ final class Slack {
    */
   static final long MOST_NANOS = Duration.ofMillis(25).toNanos();
 
+  /**
+   * Entries wait for no more company than this. A larger bunch saves no packets, and holds up the
+   * commits that share the network, the loop or the sync with it at either end.
+   */
+  static final int FULL_BUNCH_BYTES = 48 << 10;
+
   /** Groups measure the same distance a little differently. */
   private static final long STEP_NANOS = Duration.ofMillis(4).toNanos();
 

@@ -36,6 +36,15 @@ final class Tail {
         : new ArrayList<>(entries.subList(offsetOf(first), offsetOf(last + 1)));
   }
 
+  /** Whether those of this range that it has come to so many bytes. */
+  boolean holdsAtLeast(long leastBytes, long first, long last) {
+    long bytes = 0;
+    for (int i = offsetOf(first); i < offsetOf(last + 1) && bytes < leastBytes; i++) {
+      bytes += entries.get(i).data().size();
+    }
+    return bytes >= leastBytes;
+  }
+
   /** As many as fit, but at least the first, which it must have. */
   List<Entry> upTo(int mostBytes, long first, long last) {
     long index = first;

@@ -2,6 +2,7 @@ package io.tenure.raft.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.tenure.raft.ReplicaId;
 import io.tenure.wire.RaftMessage.Call;
 import io.tenure.wire.RaftMessage.Reply;
@@ -74,6 +75,26 @@ class SlackTest {
     assertThat(Slack.nextSendNanos(72 * MILLI - 500_000, 25 * MILLI)).isEqualTo(96 * MILLI);
     assertThat(Slack.nextSendNanos(-30 * MILLI, 25 * MILLI)).isEqualTo(-24 * MILLI);
     assertThat(Slack.nextSendNanos(66 * MILLI, 0)).isEqualTo(66 * MILLI);
+  }
+
+  @Test
+  void entriesGatherForTheFarFollower_theyLeaveAsSoonAsTheyFillABunch() {
+    far.searchFrom(seat.log().outline.end());
+    offerToFar(1);
+    assertThat(far.nextIndex()).as("the first waits for nothing").isEqualTo(2);
+
+    offerToFar(Slack.FULL_BUNCH_BYTES / 2);
+    offerToFar(Slack.FULL_BUNCH_BYTES / 2 - 1);
+    assertThat(far.nextIndex()).isEqualTo(2);
+
+    offerToFar(1);
+    assertThat(far.nextIndex()).isEqualTo(5);
+  }
+
+  private void offerToFar(int bytes) {
+    long index = seat.log().lastIndex() + 1;
+    seat.log().add(new Entry(index, 1, Entry.Kind.COMMAND, ByteString.copyFrom(new byte[bytes])));
+    far.send(index, 20 * MILLI, /* nowNanos= */ 0);
   }
 
   private long sendIntervalNanos(Feed feed) {
