@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 class AlarmTimersTest {
@@ -65,9 +67,12 @@ class AlarmTimersTest {
     assertThat(messages).filteredOn(WakeUp.class::isInstance).hasSizeLessThan(250);
   }
 
-  @Test
-  void ownerCrashes_theNextMakesUpTheTicks_andIsPunctualAgain() {
-    // A slow turn or a lost entry would make ticks late, however good the timers are.
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void ownerCrashes_theNextMakesUpTheTicks_andIsPunctualAgain(long seed) {
+    // A slow turn, a lost entry or a delayed reading would make ticks late, however good the timers.
+    bench = new Workbench(seed, Game.class);
+    bench.cluster.network.hasHiccups = false;
     bench.cluster.fixedTurnNanos = 2_000_000;
     bench.cluster.groups.forEach(group -> group.dropsWork = false);
     start();
