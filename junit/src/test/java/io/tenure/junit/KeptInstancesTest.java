@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.api.Cell;
+import io.tenure.api.DurableMap;
 import io.tenure.api.DurableObject;
 import io.tenure.api.KeepsInstance;
 import io.tenure.api.ReadOnly;
@@ -92,6 +93,51 @@ class KeptInstancesTest {
   }
 
   private final TestObject<Batcher> batcher = tenure.object(Batcher.class, "x");
+
+  @KeepsInstance
+  public static class Club extends DurableObject {
+    private final DurableMap<Long> members = map("members", Long.class);
+    private int runs;
+
+    public Club() {
+      sql().migrate(1, "CREATE TABLE codes AS SELECT random() AS code");
+    }
+
+    public int open() {
+      members.put("ann", 1L);
+      return ++runs;
+    }
+
+    public long clearAndRead() {
+      members.clear();
+      return code();
+    }
+
+    @ReadOnly
+    public long code() {
+      return sql().query(Long.class, "SELECT code FROM codes").getFirst();
+    }
+  }
+
+  @Test
+  void aReadMeetsTheFirstMigration_thatIsSaved_andTheInstanceGoesOn() {
+    assertKeepsItsCode(/* clearsFirst= */ false);
+  }
+
+  @Test
+  void aTurnClearsAMapAndMeetsTheFirstMigration_itSeesTheDatabase() {
+    assertKeepsItsCode(/* clearsFirst= */ true);
+  }
+
+  private void assertKeepsItsCode(boolean clearsFirst) {
+    var club = tenure.object(Club.class, "x");
+    club.call(Club::open);
+
+    long code = clearsFirst ? club.call(Club::clearAndRead) : club.call(Club::code);
+
+    assertThat(club.call(Club::code)).isEqualTo(code);
+    assertThat(club.call(Club::open)).isEqualTo(2);
+  }
 
   @Test
   void timer_runsAtItsTime_onTheFieldsThatEarlierTurnsHaveLeft() {

@@ -6,6 +6,7 @@ import io.tenure.api.DurableObject;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.Rejected;
 import io.tenure.edge.Code;
+import io.tenure.edge.Result;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.Environment;
 import io.tenure.wire.Call;
@@ -76,6 +77,18 @@ class SqlMigrationTest {
       fill(1);
     }
 
+    public void open() {
+      emit("open");
+    }
+
+    public void close() {
+      deleteObject();
+    }
+
+    public void readAndThrow(String statement) {
+      throw new Rejected(read(statement).toString());
+    }
+
     public void raisePrices() {
       sql().execute("UPDATE goods SET price = price + 1");
     }
@@ -134,6 +147,30 @@ class SqlMigrationTest {
 
     assertThat(read(TOTAL)).isEqualTo("[21]");
     assertThat(verdicts).startsWith(false).endsWith(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"read", "readAndThrow"})
+  void anObjectExistsWithoutADatabase_itsFirstMigrationRunsOnce(String method) {
+    deploy(FIRST + "; INSERT INTO goods (price) VALUES (random())");
+    bench.call(OBJECT, "open", Map.of());
+
+    Result first = bench.insist(OBJECT, method, Map.of("statement", TOTAL));
+    bench.restartHosts();
+
+    assertThat(first.value().toStringUtf8()).contains(read(TOTAL));
+  }
+
+  @Test
+  void anObjectHasBeenDeleted_aReadDoesNotBringItBack() {
+    fill(1);
+    bench.call(OBJECT, "close", Map.of());
+
+    assertThat(read("SELECT count(*) FROM goods")).isEqualTo("[0]");
+    bench.restartHosts();
+    assertThat(read("SELECT count(*) FROM goods")).isEqualTo("[0]");
+
+    assertThat(readAsOperator(TOTAL)).contains("has no database");
   }
 
   @Test

@@ -77,6 +77,14 @@ public interface TurnState {
     return false;
   }
 
+  /**
+   * Whether the object existed before this turn and its transaction, and neither has deleted it. It
+   * may have to load a row.
+   */
+  default boolean isOfExistingObject() {
+    return false;
+  }
+
   /** Whether the turn is a callee's step, which shares its limits with others of a transaction. */
   default boolean isStep() {
     return false;
@@ -158,11 +166,17 @@ public interface TurnState {
   }
 
   /**
-   * For upkeep that is too large for one commit: has these writes saved now, even if the work later
-   * fails. So they must mean nothing until the work's own commit says that they do.
+   * Has these writes saved now, even if the run later fails. The state that they are given may be
+   * an empty one. Those of upkeep that is too large for one commit must mean nothing until its own
+   * commit says that they do.
    */
   default void saveAhead(Consumer<TurnState> writes) {
     writes.accept(this);
+  }
+
+  /** If not, {@link #saveAhead} only adds the writes to the turn's own. */
+  default boolean canSaveAhead() {
+    return false;
   }
 
   /** An Error, so that object code which catches Exception lets it pass. */

@@ -74,6 +74,7 @@ public final class LiveObject {
     epoch = original.epoch;
     keys = original.keys;
     lastEvent = original.lastEvent;
+    isKnownToBeListed = original.isKnownToBeListed;
     use(original.cache.copy());
   }
 
@@ -160,7 +161,7 @@ public final class LiveObject {
 
   public Turn newTurn() {
     cache.startTurn();
-    return new Turn(cache, lastEvent);
+    return new Turn(cache, lastEvent, isKnownToBeListed);
   }
 
   /** The user's code for this call, to be run on whichever thread. */

@@ -79,6 +79,9 @@ public final class Turn implements TurnState {
 
   private final long lastEventBefore;
 
+  /** An object may exist without any row, as after an event. */
+  private final boolean isKnownToExist;
+
   /** The object's own, or once the turn has cleared something, a copy without that. */
   private StateCache cache;
 
@@ -105,8 +108,13 @@ public final class Turn implements TurnState {
   private RareTurnParts rare = RareTurnParts.NONE;
 
   public Turn(StateCache cache, long lastEventBefore) {
+    this(cache, lastEventBefore, /* isKnownToExist= */ false);
+  }
+
+  public Turn(StateCache cache, long lastEventBefore, boolean isKnownToExist) {
     this.cache = cache;
     this.lastEventBefore = lastEventBefore;
+    this.isKnownToExist = isKnownToExist;
   }
 
   /** For a name that was never written, or for changes that need no stored state. */
@@ -275,6 +283,14 @@ public final class Turn implements TurnState {
       rare().calledOff = true;
       throw new NotLoaded();
     }
+    if (rare.waiter != null) {
+      changeOwnCache(own -> early.writeTo(own, StateCache.NO_BATCH_YET));
+    }
+  }
+
+  @Override
+  public boolean canSaveAhead() {
+    return rare.waiter != null;
   }
 
   /** With null, a miss ends the run again. */
@@ -638,6 +654,17 @@ public final class Turn implements TurnState {
     return rare.deletesObject;
   }
 
+  @Override
+  public boolean isOfExistingObject() {
+    return !rare.deletesObject && (isKnownToExist || hasStoredRows());
+  }
+
+  private boolean hasStoredRows() {
+    return !new RowReader(this, cache, /* writes= */ null)
+        .range(ByteString.EMPTY, StateKeys.LASTING, 1, /* downwards= */ false)
+        .isEmpty();
+  }
+
   public void runAsStep() {
     rare().isStep = true;
   }
@@ -668,7 +695,7 @@ public final class Turn implements TurnState {
 
   /** A copy for a run that will be thrown away. It is given the same answers to its calls. */
   public Turn fork() {
-    var copy = new Turn(cache, lastEventBefore);
+    var copy = new Turn(cache, lastEventBefore, isKnownToExist);
     copy.adopt(changes());
     copy.setOutboxAllowance(rare.outboxAllowance, rare.isOutboxAtStandstill);
     copy.replay(callJournal());

@@ -99,6 +99,21 @@ public final class GuardedState implements TurnState {
     return remember(state.demandUpkeep(work));
   }
 
+  @Override
+  public boolean canSaveAhead() {
+    return state.canSaveAhead();
+  }
+
+  /** Those writes are the host's, so they are not held to the rules. */
+  @Override
+  public void saveAhead(Consumer<TurnState> writes) {
+    try {
+      state.saveAhead(writes);
+    } catch (Error e) {
+      throw remember(e);
+    }
+  }
+
   /** An alarm that ends the turn with the time that it began it with is still the same alarm. */
   public void changeAlarms(AlarmTable from, AlarmTable to) {
     alarmsAtStart = alarmsAtStart != null ? alarmsAtStart : from;
@@ -332,6 +347,15 @@ public final class GuardedState implements TurnState {
   @Override
   public boolean deletesObject() {
     return state.deletesObject();
+  }
+
+  @Override
+  public boolean isOfExistingObject() {
+    try {
+      return state.isOfExistingObject();
+    } catch (Error e) {
+      throw remember(e);
+    }
   }
 
   @Override

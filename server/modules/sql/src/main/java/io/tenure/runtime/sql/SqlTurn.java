@@ -87,13 +87,33 @@ public final class SqlTurn implements AutoCloseable {
     if (migrations != null && migrations.arePendingIn(database.schema())) {
       if (database.isStored()) {
         throw demandMigration();
+      } else if (state.isOfExistingObject()) {
+        saveFirstMigrations();
+      } else {
+        // It is part of the turn, so that a read or a failed call creates no object.
+        migrations.applyTo(database, migrationClock);
+        migratedPages = database.pages();
       }
-      // A new database is part of the turn, so that a read or a failed call creates no object.
-      migrations.applyTo(database, migrationClock);
-      migratedPages = database.pages();
     }
     connection = IdleConnections.OF_PROCESS.take(database);
     connection.attach(database, clock);
+  }
+
+  /** To end the run would end a kept instance, so one that can wait saves them on its way. */
+  private void saveFirstMigrations() {
+    if (!state.canSaveAhead()) {
+      throw demandMigration();
+    }
+    state.saveAhead(
+        early -> {
+          var first = new Database(early, migrationClock);
+          migrations.applyTo(first, migrationClock);
+          if (first.pages() > MOST_MIGRATED_PAGES) {
+            throw demandMigration();
+          }
+          first.save();
+        });
+    database = new Database(state, migrationClock);
   }
 
   private Error demandMigration() {
