@@ -41,7 +41,7 @@ Leaving those folds to the sweep would write the same bytes later, and an alarm 
 
 ## What is left
 
-- FTS5 keeps the words of deleted rows in its index until it merges that. They are live data to SQLite.
+- FTS5 kept the words of deleted rows in its index, until [that was mended too](fts5-keeps-deleted-words.md).
 - Up to three adjacent bytes can stay between two cells, or in a chain.
 - A database of an earlier release is swept only once it is written, and its R*Trees' nodes only as they change.
 

@@ -87,18 +87,6 @@ class SqlErasureTest {
     assertThat(bytesWrittenSince(before)).isLessThan(128 << 10);
   }
 
-  /** Expected to fail: see journal/bugs/deleted-sql-rows-stay-stored.md. */
-  @Test
-  void aRowOfAnFts5TableIsDeleted_itsWordsAreErased_expectedToFail() {
-    desk.execute("CREATE VIRTUAL TABLE t USING fts5(a, tokenize = \"ascii tokenchars '<>'\")");
-    desk.execute("INSERT INTO t VALUES ('<000001>')");
-
-    desk.execute("DELETE FROM t");
-    sweep();
-
-    assertThat(storedMarks()).as("the bug still shows").containsExactly("<000001>");
-  }
-
   private int bytesWrittenSince(Map<ByteString, ByteString> before) {
     return desk.object.state.entries.entrySet().stream()
         .filter(row -> !row.getValue().equals(before.get(row.getKey())))

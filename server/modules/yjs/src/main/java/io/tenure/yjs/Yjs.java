@@ -543,7 +543,7 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs, SweptYjs {
     }
     if (YjsType.STATE.isBound()) {
       AlarmTable alarms = AlarmTable.readFrom(YjsType.STATE.get());
-      if (alarms.find(AlarmTable.SWEEP).isEmpty()) {
+      if (!before.isWanted() || alarms.find(AlarmTable.SWEEP).isEmpty()) {
         alarms.ensureSweepBy(0, YjsType.STATE.get());
       }
     }

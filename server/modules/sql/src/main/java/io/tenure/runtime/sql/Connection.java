@@ -8,6 +8,7 @@ import java.lang.foreign.Arena;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -36,6 +37,7 @@ final class Connection {
   final TempFiles tempFiles = new TempFiles();
   final GuardedFunctions functions = new GuardedFunctions();
   final RtreeNodes rtrees = new RtreeNodes(this::runOwn);
+  final SearchIndexes searches = new SearchIndexes(this::runOwn);
 
   private final JsonUse json = new JsonUse();
   private final DatabaseFile file = new DatabaseFile();
@@ -244,7 +246,7 @@ final class Connection {
       ConnectionSetup.restrict(handle, isForMigration);
       hasVirtualTables = findsVirtualTables();
       if (hasVirtualTables) {
-        rtrees.watch(handle);
+        watchVirtualTables();
         rtrees.takeAllForErased();
       }
       runOwn("SELECT sql FROM sqlite_schema WHERE sql NOT NULL")
@@ -252,6 +254,26 @@ final class Connection {
     } catch (SqlException e) {
       throw new Violation("the database cannot be opened: " + e.reason(), e);
     }
+  }
+
+  private void watchVirtualTables() {
+    boolean hasTrees = rtrees.watch();
+    boolean hasIndexes = searches.watch(/* hasWritten= */ isWriting);
+    VirtualTables.watchWrites(handle, hasTrees || hasIndexes);
+  }
+
+  /** For a new connection. See {@link SearchIndexes#merge}. */
+  boolean mergeIndexes(boolean beginsPass) {
+    var isMerging = new AtomicBoolean();
+    Supplier<SqlResult> work =
+        () -> {
+          beginWriting(/* mayWrite= */ true);
+          isMerging.set(searches.merge(handle, beginsPass));
+          return null;
+        };
+    var _ = visitFor("", work);
+    commit();
+    return isMerging.get();
   }
 
   private boolean findsVirtualTables() {
@@ -298,11 +320,12 @@ final class Connection {
   private Void commitHere() {
     if (isInTransaction) {
       if (mayHaveChangedTables) {
-        rtrees.watch(handle);
+        watchVirtualTables();
       }
       mayHaveChangedTables = false;
       rtrees.erase(handle);
       endTransaction("COMMIT");
+      searches.reportTo(database, isForMigration);
     }
     if (fingerprint == null
         || file.hasSchemaChanged()

@@ -45,6 +45,11 @@ final class Database {
   private long stamp;
   private Erasure erasure = Erasure.DONE;
 
+  /** Mostly null. */
+  private DeletedWords words;
+
+  private boolean hasOtherWords;
+
   /** Both are set for a migration that may stage its pages. See {@link PageRows}. */
   private ByteString attempt;
 
@@ -66,6 +71,7 @@ final class Database {
       stamp = numbers.getLong();
       pages = numbers.getInt();
       erasure = numbers.hasRemaining() ? Erasure.BY_CODE.get(numbers.get()) : Erasure.UNKNOWN;
+      words = DeletedWords.readFrom(numbers);
     }
     storedPages = pages;
     storedSchema = head == null ? Schema.NONE : Schema.decode(state.get(SqlKeys.SCHEMA));
@@ -90,6 +96,26 @@ final class Database {
 
   void setSchema(Schema schema) {
     this.schema = schema;
+  }
+
+  /** Null unless it has FTS5 tables, and this release has last written to it. */
+  DeletedWords words() {
+    return words;
+  }
+
+  /** The next change stores that, and sets the sweep's alarm if it needs one. */
+  void setWords(DeletedWords next) {
+    hasOtherWords |= !next.equals(words);
+    words = next;
+  }
+
+  /** A transaction has been committed in a database that has FTS5 tables. */
+  void noteWriteBesideIndexes(boolean mayHaveDeleted, boolean isMigration) {
+    DeletedWords known = words != null ? words : DeletedWords.NONE;
+    // A new database's migrations have only the code's own data.
+    boolean mayHaveWords =
+        isStored() ? mayHaveDeleted || words == null : mayHaveDeleted && !isMigration;
+    setWords(mayHaveWords ? known.afterDeletion(clock.millis(), pages) : known);
   }
 
   boolean hasWritten(int page) {
@@ -231,7 +257,18 @@ final class Database {
     BitSet unerased = rows.finishChanges(freed, PagesToSweep.mostBytesFor(pages));
     if (hasChanged) {
       leaveToSweep(unerased, unused);
+      if (hasOtherWords) {
+        setAlarmForWords();
+      }
       saveHead();
+    }
+  }
+
+  void setAlarmForWords() {
+    if (words != null && words.needsSweep()) {
+      long room = state.roomToWrite();
+      AlarmTable.readFrom(state).ensureSweepBy(words.sweepMillis(clock.millis()), state);
+      state.noteErasing(room - state.roomToWrite());
     }
   }
 
@@ -262,8 +299,11 @@ final class Database {
 
   private void saveHead() {
     stamp = newStamp();
-    ByteBuffer head = ByteBuffer.allocate(Long.BYTES + Integer.BYTES + 1);
+    ByteBuffer head = ByteBuffer.allocate(Long.BYTES + Integer.BYTES + 1 + DeletedWords.BYTES);
     head.putLong(stamp).putInt(pages).put((byte) Erasure.BY_CODE.indexOf(erasure));
+    if (words != null) {
+      words.writeTo(head);
+    }
     state.put(SqlKeys.HEAD, ByteString.copyFrom(head.flip()));
   }
 

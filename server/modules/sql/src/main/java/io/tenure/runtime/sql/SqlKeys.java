@@ -10,7 +10,8 @@ import java.util.Arrays;
  * Where a database lies among its object's keys. This is a stored format.
  *
  * <pre>
- * 05                  the stamp (8 bytes), the number of pages (4), and the {@link Erasure} (1)
+ * 05                  the stamp (8 bytes), the number of pages (4), the {@link Erasure} (1),
+ *                     and any {@link DeletedWords} (9)
  * 06                  the {@link Schema}
  * c0 0000 0000 first stamp      a set of {@link PagesToSweep}, counted from the first
  * c0 page 00          a page's base: its {@link PageDiff} from a page of zeros

@@ -1,8 +1,11 @@
 package io.tenure.runtime.sql;
 
 import com.google.protobuf.ByteString;
+import io.tenure.api.SqlException;
+import io.tenure.runtime.HostFault;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
+import io.tenure.runtime.Violation;
 import io.tenure.runtime.alarms.AlarmTable;
 import java.time.Duration;
 import java.time.Instant;
@@ -11,8 +14,9 @@ import java.util.Optional;
 
 /**
  * Erases the deleted data for which a turn or a migration had no room or no time. It runs in short
- * turns of an alarm, so the object's calls come between them. It needs neither SQLite nor the
- * object's code, and changes no byte that means anything.
+ * turns of an alarm, so the object's calls come between them. It needs none of the object's code,
+ * and changes no byte that means anything. Once no page is left, it merges the {@link
+ * SearchIndexes} if they have deleted words.
  */
 public final class Sweep {
   private static final int MOST_PAGES_PER_TURN = 256;
@@ -35,14 +39,38 @@ public final class Sweep {
     var clock = InstantSource.fixed(Instant.ofEpochMilli(nowMillis));
     try {
       var database = new Database(state, clock);
-      PagesToSweep.firstIn(state)
-          .ifPresent(pages -> new Sweep(database, state).visit(pages, state));
+      Optional<PagesToSweep> first = PagesToSweep.firstIn(state);
+      if (first.isPresent()) {
+        new Sweep(database, state).visit(first.get(), state);
+      } else {
+        mergeIndexesIfDue(database, clock);
+      }
+      database.setAlarmForWords();
       Optional<PagesToSweep> left = PagesToSweep.firstIn(state);
       left.ifPresent(_ -> PagesToSweep.setAlarm(AlarmTable.readFrom(state), clock, state));
       database.saveSweep(left.isEmpty());
       return new Outcome.Returned(ByteString.copyFromUtf8("null"));
-    } catch (TurnState.NotLoaded e) {
+    } catch (TurnState.NotLoaded | SqlException | Violation | HostFault e) {
       return new Outcome.Failed(e.getMessage());
+    }
+  }
+
+  private static void mergeIndexesIfDue(Database database, InstantSource clock) {
+    DeletedWords words = database.words();
+    if (words == null
+        || !words.needsSweep()
+        || words.sweepMillis(clock.millis()) > clock.millis()) {
+      return;
+    }
+    SqliteLibrary.require();
+    var connection = new Connection(/* isForMigration= */ false);
+    connection.attach(database, clock);
+    try {
+      boolean isMerging = connection.mergeIndexes(/* beginsPass= */ !words.isMerging());
+      database.setWords(new DeletedWords(words.isMerging() ? words.dueMillis() : 0, isMerging));
+      database.save();
+    } finally {
+      connection.close();
     }
   }
 
