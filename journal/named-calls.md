@@ -36,6 +36,22 @@ A hook keeps its keys, so it got the same rejection for ever. Making the call ag
 
 A failure that stands is logged with the ways out. Only the author knows whether the later call was a fallback, and says so by the cause or by a new name.
 
+## An alarm that throws
+
+An alarm got new keys with each throw, so [its named calls applied again](bugs/named-call-applies-again-after-an-alarm-throws.md).
+
+| Rule | Verdict |
+|---|---|
+| Named calls keep their keys, and unnamed ones get new ones | A named charge with an unnamed refund would be refunded in every attempt |
+| An alarm is always retried as a hook is | Stops every alarm that polls by an unnamed call and throws until it is ready |
+| It keeps its keys if the attempt that throws has applied a named call | Misses an attempt that throws before it reaches the call |
+| It keeps them once any attempt has sent a named call | A charge that is declined and audited would stand for good, although nothing was paid |
+| It saves each named call, and keeps its keys unless all of them have failed | Built |
+
+## A deploy that changes a name
+
+A new name is the documented way to make a call again, and new code may also add a second call to the same method before the first. Either has the same trace as a renamed call: a name that no attempt has used, with the same callee and method as one that is outstanding. A host that took it for a repeat would drop a real payment, and one that held the turn would stop such code for good. So the name is the call's identity, as a key is a request's, and this is not mended.
+
 ## Work that is half done at the upgrade
 
 Naming a call changes its key, and a message or a hook leaves no trace of having begun.

@@ -4,7 +4,7 @@ A tester tried the fixes of the fixes. These five finds are open, and each has a
 
 | Script | How it shows | Cause |
 |---|---|---|
-| `forgery-that-reads-independently-blocks-a-half-done-webhook` | The handler reads its secret by an independent call. A forgery under a half-done webhook's key then uses that key up, and sees the turn's ids | By reading, such an attempt counts as one that may have changed others, so [its fix](forgery-meets-a-half-done-webhook.md) passes it over |
+| `forgery-that-reads-independently-blocks-a-half-done-webhook` | The handler reads its secret by an independent call. A forgery under a half-done webhook's key then uses that key up, and sees the turn's ids | Such an attempt counted as one that may have changed others. [This one is mended](forgery-that-reads-independently.md) |
 | `edited-import-still-drops-java-members` | An edited Java value loses a member with `@JsonProperty(access = READ_ONLY)`, and all with `@JsonIgnore` if Jackson cannot read one of them | The value is read by Jackson's rules, which are not those of storage |
 | `edited-import-refuses-a-combination-of-flags` | An edited line is refused if another member is a combination of an enum's flags | The import does not heed that note of the writer |
 | `erase-leaves-idempotency-keys-in-the-archive` | After `erase`, the archive has the opaque keys of turns that made an independent call, as text | `Scrub.ofEarlierLives` passes over the purge's deletions of rows, whose keys spell them out |

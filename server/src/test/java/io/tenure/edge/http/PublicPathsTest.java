@@ -285,11 +285,12 @@ class PublicPathsTest {
     assertThat(List.of(cents("x"), cents("other"))).containsExactly("101", "1");
   }
 
-  @Test
-  void requestIsHalfDone_aForgeryThatIsJudgedByAnotherObjectDoesNotBlockIt() {
-    String order = HTTP + "/order?ask-first";
+  @ParameterizedTest
+  @ValueSource(strings = {"ask-first", "ask-apart", "have-asked"})
+  void requestIsHalfDone_aForgeryThatIsJudgedByAnotherObjectDoesNotBlockIt(String way) {
+    String order = HTTP + "/order?" + way;
     assertThat(till.post(order, "", KEY, SIGNED)).contains("\"retryable\":true");
-    assertThat(till.post(order, "", KEY)).startsWith("HTTP/1.1 401");
+    assertIsBare(401, till.post(order, "", KEY));
 
     assertThat(till.post(order, "", KEY, SIGNED, "Stock: 1")).startsWith("HTTP/1.1 200");
     assertThat(List.of(cents("x"), cents("other"))).containsExactly("101", "1");

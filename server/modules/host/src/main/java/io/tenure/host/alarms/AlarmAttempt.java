@@ -109,7 +109,7 @@ public final class AlarmAttempt {
     return independentCallKey().split(AFTER_THROW, -1)[0];
   }
 
-  /** It changes with each attempt that throws. */
+  /** It changes with each attempt that throws, unless a named call may have been applied. */
   public String independentCallKey() {
     return independentCallKeyOf(alarm);
   }
@@ -160,6 +160,10 @@ public final class AlarmAttempt {
     runsCode = runs;
   }
 
+  public boolean runsCode() {
+    return runsCode;
+  }
+
   /** Comes before the object's code, which may set the same alarm again. */
   public void removeIn(TurnState turn) {
     table.without(alarm.name()).writeTo(turn);
@@ -183,7 +187,7 @@ public final class AlarmAttempt {
   /** Takes the place of the writes of a turn that failed in any other way. */
   public void postponeIn(TurnState turn, double jitter, boolean renewsKey) {
     alarm = alarm.retried(nowMillis.getAsLong(), jitter);
-    if (renewsKey && runsCode && !callKey().isEmpty()) {
+    if (renewsKey && !callKey().isEmpty()) {
       // Setting the alarm again keeps its key, but counts its failures afresh.
       long number = Math.max(alarm.failures(), lastThrowNumber() + 1);
       setKey(callKey() + AFTER_THROW + number);

@@ -78,6 +78,9 @@ final class CallAdmission {
       return false;
     }
     HookFailures.note(call, log);
+    if (request.alarm() != null) {
+      AlarmKeys.note(call, log);
+    }
     if (!log.build().equals(earlier.log())) {
       root.saveUnfinished(turn -> earlier.save(log, request, turn));
     }
@@ -129,6 +132,7 @@ final class CallAdmission {
   List<String> keysToRetry(List<KeyedCall> calls, String escapedKey) {
     // An independent callee cannot know whether its hook will catch what it throws.
     if (request.keepsIndependentFailures()
+        || (request.alarm() != null && !AlarmKeys.areKept(calls, earlier.log()))
         || (request.call.hasOrigin() && !request.call.getOrigin().getInsists())) {
       return List.of();
     }
@@ -144,10 +148,10 @@ final class CallAdmission {
 
   private void warnThatFailureStands(KeyedCall call) {
     warn(
-        "the hook keeps getting the first failure of its call to "
+        "the hook or alarm keeps getting the first failure of its call to "
             + call.getCallee()
             + ", since a later independent call may have been its fallback or have undone an"
-            + " earlier one. Return from the hook, make the call under another name, or throw that"
+            + " earlier one. Return from it, make the call under another name, or throw that"
             + " failure if the later calls only report it");
   }
 

@@ -219,7 +219,7 @@ public final class CallingTurn {
   }
 
   /** Whether the open attempt ends at a call that lacks a name or repeats one. */
-  public boolean breaksRuleOfNames() {
+  private boolean breaksRuleOfNames() {
     return isOpen() && !transaction.getProgress().getRefusal().isEmpty();
   }
 
@@ -228,6 +228,20 @@ public final class CallingTurn {
     return breaksRuleOfNames() && admission.passesOnRefusals()
         ? transaction.getProgress().getRefusal()
         : "";
+  }
+
+  /** For an alarm whose attempt has thrown. Returns whether the next is to make its calls anew. */
+  public boolean startsAfreshIn(Turn saved) {
+    List<KeyedCall> calls = isOpen() ? transaction.getProgress().getKeyedCallsList() : List.of();
+    // Code that was stopped at a call has undone nothing, and would pay again in every attempt.
+    if (breaksRuleOfNames() || AlarmKeys.areKept(calls, earlier.log())) {
+      return false;
+    }
+    CallLog.Builder log = AlarmKeys.renewed(earlier.log());
+    if (!log.build().equals(earlier.log())) {
+      earlier.save(log, request, saved);
+    }
+    return true;
   }
 
   /** Whether a callee has refused one of the attempt's keys as expired. */
@@ -243,6 +257,16 @@ public final class CallingTurn {
   /** Whether some call may stay done although the turn does not take effect. */
   public boolean mayHaveChangedOthers() {
     return callsIndependently || hasAppliedPlainCall || (call != null && wantsPlainWrite());
+  }
+
+  /**
+   * Whether an independent call of the open attempt, or of one of its callees, may have been
+   * applied. One that has only read, or has failed, does not count.
+   */
+  public boolean hasAppliedCalls() {
+    return isOpen()
+        && !transaction.getProgress().getKeyedCallsList().stream()
+            .allMatch(KeyedCall::getChangedNothing);
   }
 
   boolean hasChainedKeys() {

@@ -10,7 +10,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Decides which failed independent calls of a hook are made again.
+ * Decides which failed independent calls of a hook are made again, or those of an alarm that
+ * {@linkplain AlarmKeys keeps its keys}.
  *
  * <p>A hook keeps its keys when it throws, so it would get the same failures for ever. But a call
  * that came after a failure may be its fallback, and then both would be paid. So the root saves
@@ -79,7 +80,7 @@ final class HookFailures {
         .toList();
   }
 
-  private static long hashOf(KeyedCall call) {
+  static long hashOf(KeyedCall call) {
     return Hashes.of(call.getKey());
   }
 }

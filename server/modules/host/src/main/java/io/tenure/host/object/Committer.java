@@ -155,7 +155,7 @@ record Committer(Tenancy tenancy) {
   private static boolean mayBeAForgedRetry(Request request, Turn turn, KeyDraft ordinary) {
     return request.call.getIsKeyGuessable()
         && request.earlierAttempt().getMayHaveChangedOthers()
-        && (request.calls() == null || !request.calls().mayHaveChangedOthers())
+        && (request.calls() == null || !request.calls().hasAppliedCalls())
         && !StrangersKeys.hasApplied(ordinary.toRecord(), turn)
         && !StrangersKeys.isOfFirstSender(request);
   }

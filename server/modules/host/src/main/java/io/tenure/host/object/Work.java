@@ -87,14 +87,14 @@ public sealed interface Work {
   }
 
   /**
-   * Whether a retry has to take the recorded failure of an independent call as it is. Only a hook
-   * and its callees need not. A hook is tried again after a throw and keeps its keys, so it would
-   * fail for ever.
+   * Whether a retry has to take the recorded failure of an independent call as it is. Only hooks,
+   * alarms and their callees need not. They are tried again after a throw and may keep their keys,
+   * so they would fail for ever.
    */
   default boolean keepsIndependentFailures(Request request) {
     return switch (this) {
-      case Planned _ -> false;
-      case Ring _, Deliver _ -> true;
+      case Planned _, Ring _ -> false;
+      case Deliver _ -> true;
       default -> !isSaved(request) || request.call.getOrigin().getKeepsIndependentFailures();
     };
   }
@@ -440,16 +440,16 @@ public sealed interface Work {
     public void record(
         Request request, Activation activation, Turn turn, Outcome outcome, Reply.Builder reply) {
       HostContext shared = activation.tenancy.shared;
-      // Code that was stopped at a call has undone nothing, and would pay again in every attempt.
-      boolean renewsKey =
-          !(outcome instanceof Outcome.Unavailable)
-              && (request.calls() == null || !request.calls().breaksRuleOfNames());
       if (!outcome.isAttempt()) {
         alarm.holdBackIn(turn);
       } else if (outcome instanceof Outcome.Unavailable(_, boolean hasCalledOut, _)
           && hasCalledOut) {
         alarm.awaitCalleeIn(turn, shared.context().random().nextDouble());
       } else if (!(outcome instanceof Outcome.Returned)) {
+        boolean renewsKey =
+            !(outcome instanceof Outcome.Unavailable)
+                && alarm.runsCode()
+                && (request.calls() == null || request.calls().startsAfreshIn(turn));
         alarm.postponeIn(turn, shared.context().random().nextDouble(), renewsKey);
       }
     }

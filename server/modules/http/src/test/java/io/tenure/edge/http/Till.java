@@ -33,6 +33,10 @@ public final class Till extends DurableObject {
       object(Till.class, "third").call(Till::countAt, "other");
     } else if (request.path().equals("/ask-first") || request.query().equals("ask-first")) {
       object(Till.class, "other").call(Till::cents, OptionalInt.empty());
+    } else if (request.query().equals("ask-apart")) {
+      centsAt("other");
+    } else if (request.query().equals("have-asked")) {
+      object(Till.class, "third").call(Till::centsAt, "other");
     }
     if (!request.header("Signature").orElse("").startsWith("right")) {
       if (request.path().equals("/log-failures")) {
@@ -112,6 +116,10 @@ public final class Till extends DurableObject {
     if (number > cents.get()) {
       throw new Rejected("number " + number);
     }
+  }
+
+  public long centsAt(String name) {
+    return object(Till.class, name).independently("ask").call(Till::cents, OptionalInt.empty());
   }
 
   public void countAt(String name) {

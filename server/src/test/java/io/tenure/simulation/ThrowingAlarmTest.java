@@ -1,0 +1,134 @@
+package io.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.api.Alarm;
+import io.tenure.api.Cell;
+import io.tenure.api.DurableObject;
+import io.tenure.api.ObjectRef;
+import io.tenure.api.ReadOnly;
+import io.tenure.api.Rejected;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An alarm makes named independent calls, throws, and is tried again. */
+class ThrowingAlarmTest {
+  public static final class Biller extends DurableObject {
+    private final Cell<Long> balance = cell("balance", 0L);
+
+    public void begin(String way) {
+      setAlarm(way, now());
+    }
+
+    @Override
+    protected void onAlarm(Alarm alarm) {
+      if (alarm.name().equals("throws early") && alarm.attempt() == 2) {
+        throw new IllegalStateException("before the charge");
+      }
+      switch (alarm.name()) {
+        case "callee" -> at("broker").call(Biller::charge);
+        case "independent callee" -> at("broker").independently("bill").call(Biller::charge);
+        case "unnamed callee" -> at("broker").independently().call(Biller::charge);
+        case "ships" -> {
+          charge();
+          at("stock").independently("ship").call(Biller::add, -1L);
+        }
+        case "declined" -> {
+          try {
+            at("stock").independently("ship").call(Biller::add, -1L);
+          } catch (Rejected _) {
+            at("audit").independently().call(Biller::add, 1L);
+            throw new Rejected("later");
+          }
+        }
+        case "refunds" -> {
+          charge();
+          try {
+            at("stock").call(Biller::add, -1L);
+          } catch (Rejected _) {
+            at("card").independently("refund").call(Biller::add, -1L);
+            setAlarm(alarm.name(), alarm.time().plusSeconds(5));
+            return;
+          }
+          add(1);
+          return;
+        }
+        default -> charge();
+      }
+      if (alarm.attempt() < 4) {
+        throw new IllegalStateException("after the charge");
+      }
+      add(1);
+    }
+
+    public void charge() {
+      at("card").independently("charge").call(Biller::add, 1L);
+    }
+
+    public void add(long amount) {
+      if (balance.update(it -> it + amount) < 0) {
+        throw new Rejected("declined");
+      }
+    }
+
+    @ReadOnly
+    public long balance() {
+      return balance.get();
+    }
+
+    private ObjectRef<Biller> at(String name) {
+      return object(Biller.class, name);
+    }
+  }
+
+  private final Workbench bench = new Workbench(1, Biller.class);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"itself", "throws early", "callee", "independent callee"})
+  void itThrowsAfterANamedCall_thatAppliesOnce(String way) {
+    run(way);
+
+    assertThat(balanceOf("x")).isOne();
+    assertThat(balanceOf("card")).isOne();
+  }
+
+  @Test
+  void itsOwnCallHasNoName_eachAttemptIsANewTurnOfTheCallee() {
+    run("unnamed callee");
+
+    assertThat(balanceOf("card")).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ships", "refunds"})
+  void aLaterCallIsRejectedForAWhile_itGetsPastThat_andHasChargedOnce(String way) {
+    run(way);
+
+    assertThat(balanceOf("x")).isOne();
+    assertThat(balanceOf("card")).isOne();
+    assertThat(balanceOf("stock")).isZero();
+  }
+
+  @Test
+  void itsOnlyNamedCallIsRejected_itStartsAfreshWhateverHasFollowed() {
+    run("declined");
+
+    assertThat(balanceOf("x")).isOne();
+    assertThat(balanceOf("stock")).isZero();
+  }
+
+  private void run(String way) {
+    bench.call("biller/x", "begin", Map.of("way", way));
+    bench.world.runFor(2500);
+    bench.restartHosts();
+    bench.world.runFor(20_000);
+    bench.call("biller/stock", "add", Map.of("amount", 1));
+    bench.world.runFor(200_000);
+  }
+
+  private long balanceOf(String name) {
+    return bench.call("biller/" + name, "balance", Map.of()).asLong();
+  }
+}
