@@ -187,6 +187,46 @@ class JavaPlacesTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          id = plan;                                   | false
+          this(); id = plan;                           | false
+          rename(plan);                                | false
+          id = plan; limit = plan.isEmpty() ? 99 : 10; | true
+          if (plan.isEmpty()) { limit = 99; }          | true
+          this(); limit = plan.length();               | true
+          setLimit(plan.length());                     | true
+          """)
+  void memberWithAnInitializerIsAdded_itIsRefusedIfAConstructorOverridesThat(
+      String body, boolean isRefused) throws IOException {
+    String source =
+        """
+        public static class Account {
+          String id;
+          %s
+        }
+        public static class Bank extends DurableObject {
+          final Cell<Account> account = cell("account", Account.class);
+        }
+        """;
+    String added =
+        """
+        int limit = 10;
+        Account() {}
+        Account(String plan) { %s }
+        void rename(String to) { id = to; }
+        void setLimit(int to) { limit = to; }
+        """;
+    var history = ShapeHistory.EMPTY.with(load(source.formatted("")).places());
+
+    assertThat(history.objectionsTo(load(source.formatted(added.formatted(body))).places()))
+        .hasSize(isRefused ? 1 : 0)
+        .allSatisfy(it -> assertThat(it.text()).contains("limit", "@WhenAbsent"));
+  }
+
+  @ParameterizedTest
   @CsvSource({"java.util.UUID.fromString(name()), .migrate(1", "name().substring(99), throws"})
   void constructorThrowsAboveItsCell_aRenamedMemberIsRefusedAllTheSame(String code, String advice)
       throws IOException {
