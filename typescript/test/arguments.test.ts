@@ -125,10 +125,16 @@ test("an optional member's default is given to an earlier message, and not to on
   expect(types.method("a", "m0")!.hasOptionalDefaults).toBe(true);
 });
 
-test("a member that is optional and takes null gets its default in a message: expectedToFail", async () => {
-  await readerOf([': { /** @ifAbsent "EUR" */ currency?: string | null }']);
+test.each(["", "[other: string]: string | null | undefined"])(
+  "a member that is optional and takes null gets its default only in an earlier message: %s",
+  async (others) => {
+    await readerOf([`: { /** @ifAbsent "EUR" */ currency?: string | null; ${others} }[]`]);
+    const schema = types.method("a", "m0")!.arguments;
+    const sent = { value: [{}, { currency: null }] };
+    const read = () => argumentsOf(schema, "stored", JSON.stringify(sent));
 
-  const read = argumentsOf(types.method("a", "m0")!.arguments, "stored", '{"value": {}}');
-
-  expect(read, "the bug still shows").toEqual({ value: {} });
-});
+    expect(read()).toStrictEqual({ value: [{ currency: "EUR" }, { currency: null }] });
+    types.schemas.markAbsentMembers(schema, sent);
+    expect(read()).toStrictEqual({ value: [{}, { currency: null }] });
+  },
+);

@@ -70,7 +70,8 @@ export class Schemas {
 
   /**
    * Changes parsed arguments that fit the schema, so that they do not pass for those of earlier code.
-   * Each optional member that would get its default becomes null, which is read as absent.
+   * Each optional member that would get its default becomes null, which is read as absent. One that
+   * takes null stays absent, and gets a null beside it under its name and {@link ABSENT}.
    */
   markAbsentMembers(schema: Schema, value: unknown): void {
     copyAddedNulls(new Reading(this, "becomeNull").read(schema, value, "dropIfNull", 0), value);
@@ -86,6 +87,9 @@ export class Schemas {
     return schema.anyOf?.flatMap((each) => this.variantsOf(each)) ?? [schema];
   }
 }
+
+/** Code that does not know this mark drops it, as it does any unknown member that is null. */
+const ABSENT = "?";
 
 type Verdict = Misfit | { converted: unknown; roundings: number };
 
@@ -198,16 +202,21 @@ class Reading {
     }
     // The copy has each member as its own, so assigning to "__proto__" changes no prototype.
     const result = { ...value };
+    const isMarked = (name: string) =>
+      this.absent === "getDefaults" &&
+      Object.hasOwn(properties, name) &&
+      !Object.hasOwn(properties, name + ABSENT) &&
+      value[name + ABSENT] === null;
     for (const name in properties) {
       const member = properties[name]!;
       if (!Object.hasOwn(value, name)) {
         const isRequired = required.includes(name);
         const takesDefault = isRequired
           ? unknown === "dropIfNull"
-          : this.absent !== "stayAbsent" && "x-if-absent" in schema && !this.#takesNull(member);
+          : this.absent !== "stayAbsent" && "x-if-absent" in schema && !isMarked(name);
         const initial = takesDefault ? initialOf(schema, name) : undefined;
         if (initial !== undefined && !isRequired && this.absent === "becomeNull") {
-          setMember(result, name, null);
+          setMember(result, this.#takesNull(member) ? name + ABSENT : name, null);
         } else if (initial !== undefined) {
           setMember(result, name, this.#readPart(member, initial, name, unknown, depth));
         } else if (isRequired) {
@@ -222,6 +231,9 @@ class Reading {
     }
     for (const name of Object.keys(value)) {
       if (Object.hasOwn(properties, name)) {
+        continue;
+      } else if (name.endsWith(ABSENT) && isMarked(name.slice(0, -ABSENT.length))) {
+        delete result[name];
         continue;
       } else if (schema.propertyNames && !name.match(schema.propertyNames.pattern)) {
         throw at(name, new Misfit("is not a number, as every key here must be"));
