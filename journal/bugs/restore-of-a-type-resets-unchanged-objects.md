@@ -14,9 +14,11 @@ It compared sequence numbers, which also rise when a commit stores only the resu
 
 Where the numbers differ, `Present` compares the digests of both states, and the numbers of their events.
 
+A Yjs room erases deleted text some seconds after it has gone quiet, which changes its rows. A restore to a moment within those seconds still set it back. Every edit has an event, so a document's rows are now left out of the digests if the object has had no event and no restore since.
+
 ## What is left
 
-A Yjs room erases deleted text some seconds after it has gone quiet, which changes its state. By reading, a restore to a moment within those seconds therefore sets it back. The script now waits for that before it takes its moment.
+A database that has only been swept since the moment, as for FTS5's deleted words, counts as changed. It is set back to the same rows.
 
 ## Cost
 

@@ -13,7 +13,7 @@ check(async () => {
   await until(20, () => String(other.text) === 'hello', 'the edit');
   for (const it of [author, other]) it.provider.disconnect();
   await must(write(a, 'register/quiet/set', { value: 1 }));
-  await sleep(20000); // The room erases the deleted text once it is quiet, which changes its state.
+  await sleep(20000); // The room erases the deleted text once it is quiet, which the feed would show.
   const past = await moment();
   if (!control) {
     author.provider.connect();

@@ -6,12 +6,16 @@ import io.tenure.backup.archive.Moment;
 import io.tenure.backup.archive.Times;
 import io.tenure.backup.open.StateDigest;
 import io.tenure.runtime.alarms.AlarmTable;
+import io.tenure.wire.Entry;
 import io.tenure.wire.ObjectNames;
+import io.tenure.yjs.YjsRows;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The objects of a live cluster as they are now, by its archive.
@@ -62,7 +66,7 @@ record Present(Optional<Archive> own, RestoreClient edges, Scratch scratch) {
             BackedUpObject after = now.object(object);
             if (!isOneHistory || !hasSameCommits(before, after)) {
               runs.note(object, after.restoreHead());
-              if (differ(before, after)) {
+              if (differ(object, before, after)) {
                 changed.add(object);
               }
             }
@@ -73,7 +77,7 @@ record Present(Optional<Archive> own, RestoreClient edges, Scratch scratch) {
           isAny[0] = true;
           for (String object : some) {
             BackedUpObject after = now.object(object);
-            if (after.lease().getSequence() == 0 && differ(then.object(object), after)) {
+            if (after.lease().getSequence() == 0 && differ(object, then.object(object), after)) {
               changed.add(object);
             }
           }
@@ -91,17 +95,36 @@ record Present(Optional<Archive> own, RestoreClient edges, Scratch scratch) {
   }
 
   /** A commit may store no more than the result of a key. A restore skips an event's number. */
-  private boolean differ(BackedUpObject before, BackedUpObject after)
+  private boolean differ(String object, BackedUpObject before, BackedUpObject after)
       throws BackupException, IOException, InterruptedException {
     if (after.lastEvent()
         > Math.max(before.lastEvent(), after.restoreHead().getReplacedAtEvent())) {
       return true;
     }
+    // Each edit of a Yjs document has an event, while its sweep rewrites the same content.
+    boolean hasSameDocument =
+        after.lastEvent() > 0
+            && after.lastEvent() == before.lastEvent()
+            && after.restoreHead().equals(before.restoreHead());
+    Predicate<Entry> counts =
+        row -> !hasSameDocument || !YjsRows.isOfDocument(object, row.getKey());
     try {
-      return !StateDigest.of(before::forEachRowInOrder, scratch)
-          .equals(StateDigest.of(after::forEachRowInOrder, scratch));
+      return !digestOf(before, counts).equals(digestOf(after, counts));
     } catch (AlarmTable.Damaged _) {
       return true;
     }
+  }
+
+  private BigInteger digestOf(BackedUpObject state, Predicate<Entry> counts)
+      throws BackupException, IOException, InterruptedException {
+    return StateDigest.of(
+        visitor ->
+            state.forEachRowInOrder(
+                row -> {
+                  if (counts.test(row)) {
+                    visitor.visit(row);
+                  }
+                }),
+        scratch);
   }
 }

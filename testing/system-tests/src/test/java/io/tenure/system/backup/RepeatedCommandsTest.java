@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.tenure.system.Clusters;
+import io.tenure.testkit.Call;
 import io.tenure.testkit.Client;
 import io.tenure.testkit.Cluster;
 import io.tenure.testkit.Keys;
@@ -128,6 +129,24 @@ class RepeatedCommandsTest {
     edge.insist(register.post("cas", "{\"expect\":5,\"value\":6}").withKey(Keys.timed()));
 
     assertThat(restore(past, "--type=register")).contains("0 objects of the type");
+  }
+
+  @Test
+  void aYjsRoomHasOnlyBeenSwept_aRestoreOfItsTypeLeavesItAlone_andTakesOneThatWasEdited() {
+    Name swept = Name.fresh("yjs");
+    Name edited = Name.fresh("yjs");
+    // The author 1 puts the letter "a" into the text "t", and deletes it.
+    String deletion = "{\"update\": \"AAEBAQAB\"}";
+    for (Name room : List.of(swept, edited)) {
+      edge.insist(room.post("edit", "{\"update\": \"AQEBAAQBAXQBYQA=\"}").withKey("a")).value();
+    }
+    edge.insist(swept.post("edit", deletion).withKey("b")).value();
+    String past = "--at=" + Instant.now();
+    edge.insist(edited.post("edit", deletion).withKey("b")).value();
+    Call state = Call.of("GET", swept.adminPath() + "/state");
+    Patience.await("the sweep").until(() -> edge.insist(state).body().contains("dropped-events"));
+
+    assertThat(restore(past, "--type=yjs")).contains("1 object", edited.toString());
   }
 
   @Test
