@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.FieldSource;
@@ -154,6 +155,21 @@ class NamingOldCallsTest {
 
     assertThat(tellers.notesOf("card")).isEqualTo(charged);
     assertThat(tellers.notesOf("x")).containsExactly("done " + String.join("", charged));
+  }
+
+  /** Expected to fail: see journal/named-calls.md. */
+  @Test
+  void theFirstAttemptAfterTheUpgradePassesChangedState_itAppliesOnce_expectedToFail()
+      throws IOException {
+    takeOver(SAVED_READINGS, "request", "constant");
+    Teller.HAS_ANOTHER_PRICE.set(true);
+    try {
+      finish("request", "constant");
+    } finally {
+      Teller.HAS_ANOTHER_PRICE.set(false);
+    }
+
+    assertThat(tellers.notesOf("card")).as("the bug still shows").hasSize(2);
   }
 
   static Stream<Arguments> unmatched() {

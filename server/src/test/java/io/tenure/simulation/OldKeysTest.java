@@ -123,6 +123,28 @@ class OldKeysTest {
     assertThat(List.of(add(NOBODY, X, newUuid()), add(ANN, X, "order-2"))).containsOnly(Code.OK);
   }
 
+  /** Expected to fail: see journal/old-keys.md. */
+  @Test
+  void uuidWasSentInMixedCase_itsRetryInSmallLettersIsNotApplied_expectedToFail() {
+    inTheFirstFormat(() -> add(NOBODY, X, "0F8fad5b-d9cb-469f-a165-70867728950e"));
+
+    add(NOBODY, X, "0f8fad5b-d9cb-469f-a165-70867728950e");
+
+    assertThat(total()).as("the bug still shows").isEqualTo(2);
+  }
+
+  /** Expected to fail: see journal/old-keys.md. */
+  @Test
+  void aReleaseCameBetweenAndTheRetryHasNoToken_itIsNotApplied_expectedToFail() {
+    String uuid = newUuid();
+    inTheFirstFormat(() -> add(ANN, X, uuid));
+    bench.cluster.setUpgradedFrom(EarlierFormats.FOURTH);
+
+    add(NOBODY, X, uuid);
+
+    assertThat(total()).as("the bug still shows").isEqualTo(2);
+  }
+
   @Test
   void anotherCallHasAUuidOfTheSameTime_itCountsOnlyIfItIsEqualAndOfTheFirstFormat() {
     Instant time = Instant.ofEpochMilli(bench.nowMillis());

@@ -24,6 +24,8 @@ public final class Teller extends DurableObject {
   /** If not, it stands for the jar from before its author named the calls. */
   static final AtomicBoolean NAMES_ITS_CALLS = new AtomicBoolean();
 
+  static final AtomicBoolean HAS_ANOTHER_PRICE = new AtomicBoolean();
+
   private final DurableLog<String> notes = log("notes", String.class);
 
   public void begin(String turn, String way) {
@@ -62,7 +64,7 @@ public final class Teller extends DurableObject {
       case "time" -> charge("paid at " + now());
       case "letters" -> charge("i".repeat((int) (now().getEpochSecond() % 1000)));
       case "state" -> charge("total " + notes.size());
-      case "constant" -> charge("paid");
+      case "constant" -> charge(HAS_ANOTHER_PRICE.get() ? "paid more" : "paid");
       case "id" -> charge(randomId());
       case "sweep" -> {
         if (hasChanged) {

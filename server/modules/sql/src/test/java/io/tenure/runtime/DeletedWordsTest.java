@@ -2,6 +2,7 @@ package io.tenure.runtime;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import io.tenure.runtime.alarms.AlarmTable;
@@ -50,12 +51,31 @@ class DeletedWordsTest {
     desk.execute(CHECK);
   }
 
+  /** Such a table has another structure record, and needs SQLite 3.43. */
+  @Test
+  void aTableDeletesWithoutContent_itsWordsAreErased() {
+    String create = "CREATE VIRTUAL TABLE t USING fts5(a, content = '', contentless_delete = 1)";
+    assumeTrue(desk.attempt(sql -> sql.execute(create)) instanceof Outcome.Returned);
+    desk.execute("INSERT INTO t (rowid, a) VALUES (1, 'kept')");
+    for (long row = 2; row < 50; row++) {
+      desk.execute("INSERT INTO t (rowid, a) VALUES (?, 'secret')", row);
+      sweep();
+      desk.execute("DELETE FROM t WHERE rowid = ?", row);
+      sweep();
+
+      assertThat(isStored("secret")).isFalse();
+      assertThat(desk.query(Long.class, "SELECT rowid FROM t('kept OR secret')")).containsOnly(1L);
+      desk.execute(CHECK);
+    }
+  }
+
   @Test
   void rowsAreOnlyAdded_noSweepIsDue() {
     desk.execute("CREATE VIRTUAL TABLE t USING fts5(a)");
     sweep();
 
     for (int i = 0; i < 50; i++) {
+      desk.execute("CREATE VIRTUAL TABLE IF NOT EXISTS t USING fts5(a)");
       desk.execute("INSERT INTO t VALUES ('kept')");
     }
 

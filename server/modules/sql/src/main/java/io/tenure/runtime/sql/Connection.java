@@ -258,7 +258,7 @@ final class Connection {
 
   private void watchVirtualTables() {
     boolean hasTrees = rtrees.watch();
-    boolean hasIndexes = searches.watch(/* hasWritten= */ isWriting);
+    boolean hasIndexes = searches.watch();
     VirtualTables.watchWrites(handle, hasTrees || hasIndexes);
   }
 
@@ -325,7 +325,7 @@ final class Connection {
       mayHaveChangedTables = false;
       rtrees.erase(handle);
       endTransaction("COMMIT");
-      searches.reportTo(database, isForMigration);
+      searches.reportTo(database, file.hasSchemaChanged(), isForMigration);
     }
     if (fingerprint == null
         || file.hasSchemaChanged()

@@ -34,10 +34,8 @@ final class SearchIndexes {
   }
 
   /** Finds the indexes of the present schema, and returns whether there are any. */
-  boolean watch(boolean hasWritten) {
+  boolean watch() {
     tables = VirtualTables.using("fts5", sql);
-    // Nothing has watched a table that is new or renamed.
-    mayHaveDeleted |= hasWritten;
     rowTables.clear();
     pageTables.clear();
     for (String table : tables) {
@@ -58,10 +56,10 @@ final class SearchIndexes {
     mayHaveDeleted |= (action == DELETE && rowTables.contains(table)) || pageTables.contains(table);
   }
 
-  /** For the end of a transaction that has written. */
-  void reportTo(Database database, boolean isMigration) {
+  /** For the end of a transaction. Nothing has watched a table that is new or renamed in it. */
+  void reportTo(Database database, boolean hasChangedSchema, boolean isMigration) {
     if (!tables.isEmpty()) {
-      database.noteWriteBesideIndexes(mayHaveDeleted, isMigration);
+      database.noteWriteBesideIndexes(mayHaveDeleted || hasChangedSchema, isMigration);
     }
     mayHaveDeleted = false;
   }
