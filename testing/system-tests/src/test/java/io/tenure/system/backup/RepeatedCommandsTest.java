@@ -146,7 +146,8 @@ class RepeatedCommandsTest {
     Call state = Call.of("GET", swept.adminPath() + "/state");
     Patience.await("the sweep").until(() -> edge.insist(state).body().contains("dropped-events"));
 
-    assertThat(restore(past, "--type=yjs")).contains("1 object", edited.toString());
+    assertThat(restore(past, "--type=yjs"))
+        .contains("1 objects of the type", "Restored yjs/" + edited.name());
   }
 
   @Test
