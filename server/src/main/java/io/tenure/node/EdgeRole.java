@@ -39,15 +39,26 @@ final class EdgeRole {
     var hints = new Hints(HINTS, new SecureRandom().nextLong());
     var budgets = Budgets.ofHeap();
     wiring.memory.count(budgets.fetches()::heldBytes);
+    BooleanSupplier isAtSite = () -> wiring.layout().isAtSite(wiring.self.getId());
     for (int i = 0; i < sockets.httpThreads; i++) {
       var loop = NettyLoop.of(loops.next());
       Address address = Address.edgeLane(wiring.self.getId(), i);
       Lane lane = wiring.start(address, loop, context -> new Lane(context, hints, budgets));
       lanes.put(loop.events(), lane);
-      loop.allowPauses(lane::patienceNanos, sockets.httpThreads, Senders.CLIENTS);
+      loop.allowPauses(
+          lane::patienceNanos,
+          sockets.httpThreads,
+          () -> isAtSite.getAsBoolean() ? Senders.CLIENTS_OF_A_SITE : Senders.CLIENTS);
     }
     // On the links' loop, what it passes on changes no thread, and waits for no client's socket.
-    wiring.start(Address.gateway(wiring.self.getId()), wiring.transport.loop(), Gateway::new);
+    var links = NettyLoop.of(sockets.links);
+    Gateway gateway = wiring.start(Address.gateway(wiring.self.getId()), links, Gateway::new);
+    if (sockets.isOnlyAnEdge) {
+      links.allowPauses(
+          () -> Math.max(wiring.transport.patienceNanos(), gateway.patienceNanos()),
+          /* sharers= */ 1,
+          () -> isAtSite.getAsBoolean() ? Senders.GATHERERS : Senders.PEERS);
+    }
     drainer = HttpServer.start(http, loops, lanes, budgets, YjsProtocol::new, node, wiring.meters);
   }
 

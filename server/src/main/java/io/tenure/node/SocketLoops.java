@@ -13,6 +13,7 @@ import io.tenure.net.Sockets;
 import io.tenure.runtime.scheduling.HostLoops;
 import io.tenure.wire.Role;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +32,10 @@ final class SocketLoops {
   final int httpThreads;
   final EventLoopGroup http;
   final EventLoop links;
-  final Senders sendersOnLinks;
+  final Supplier<Senders> sendersOnLinks = () -> Senders.GATHERERS;
+
+  /** No commit passes the links of such a node, so its {@link EdgeRole} sets their pace. */
+  final boolean isOnlyAnEdge;
 
   SocketLoops(NodeOptions options) {
     if (!Epoll.isAvailable()) {
@@ -47,8 +51,7 @@ final class SocketLoops {
     http = newLoops("http", httpThreads, options.has(Role.EDGE));
     links = newLoops("links", 1, /* isShared= */ true).next();
     NettyLoop.of(links).goFirst();
-    boolean hasReplicas = options.has(Role.STORE) || options.has(Role.COORDINATOR);
-    sendersOnLinks = hasReplicas ? Senders.REPLICAS : Senders.PEERS;
+    isOnlyAnEdge = options.roles.stream().allMatch(Role.EDGE::equals);
   }
 
   private static void serve(Runnable work) {

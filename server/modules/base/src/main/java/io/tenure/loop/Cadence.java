@@ -54,8 +54,8 @@ public final class Cadence {
     return Beat.atMost(Math.min(patienceNanos, wantedNanos));
   }
 
-  /** Whether that beat would mostly find more than one item. */
-  boolean gathers(Beat beat) {
-    return beat.periodNanos() > gapNanos;
+  /** Whether that beat would mostly find more than so many items. */
+  public boolean gathers(Beat beat, int items) {
+    return beat.periodNanos() > gapNanos * items;
   }
 }

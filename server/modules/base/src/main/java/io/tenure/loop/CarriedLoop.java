@@ -6,6 +6,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 
 /**
@@ -170,7 +171,7 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
    *
    * @param sharers how many loops share its kind of traffic evenly
    */
-  protected final void pace(LongSupplier patienceNanos, int sharers, Senders senders) {
+  protected final void pace(LongSupplier patienceNanos, int sharers, Supplier<Senders> senders) {
     polling.allowPauses(patienceNanos, sharers, senders, nanoTime());
   }
 

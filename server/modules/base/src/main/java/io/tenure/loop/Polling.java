@@ -1,6 +1,7 @@
 package io.tenure.loop;
 
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * When one loop looks at its sockets. Waking a thread costs more than serving a request. So busy
@@ -15,19 +16,18 @@ final class Polling {
   private PollPace pace;
   private boolean isOnBeat;
   private long nextPollNanos;
-  private Senders senders = Senders.REPLICAS;
 
   /** The watch has spoken, and says no more until it is asked again. Any thread may use it. */
   volatile boolean isAnnounced;
 
   Polling(Poller poller, long nowNanos) {
     this.poller = poller;
-    this.pace = new PollPace(() -> 0, 1, CpuLoad::current, nowNanos);
+    this.pace = new PollPace(() -> 0, 1, () -> Senders.GATHERERS, CpuLoad::current, nowNanos);
   }
 
-  void allowPauses(LongSupplier patienceNanos, int sharers, Senders senders, long nowNanos) {
-    pace = new PollPace(patienceNanos, sharers, CpuLoad::current, nowNanos);
-    this.senders = senders;
+  void allowPauses(
+      LongSupplier patienceNanos, int sharers, Supplier<Senders> senders, long nowNanos) {
+    pace = new PollPace(patienceNanos, sharers, senders, CpuLoad::current, nowNanos);
   }
 
   /** Returns whether it has polled. */
@@ -38,13 +38,13 @@ final class Polling {
     isAnnounced = false;
     pace.polled(nowNanos, poller.pollNow());
     nextPollNanos =
-        senders == Senders.PEERS && deadlines.hasBeat(nowNanos)
+        pace.senders() == Senders.PEERS && deadlines.hasBeat(nowNanos)
             ? SHORT_BEAT.firstAfter(nowNanos)
             : nowNanos + pace.waitNanos(nowNanos);
     isOnBeat = poller.canShareWatch() && nextPollNanos - nowNanos > 0;
     if (!isOnBeat) {
       poller.rearm();
-    } else if (senders == Senders.CLIENTS && pace.isLeisurely()) {
+    } else if (pace.senders() == Senders.CLIENTS && pace.isLeisurely()) {
       deadlines.expectBeat(nextPollNanos);
     }
     return true;

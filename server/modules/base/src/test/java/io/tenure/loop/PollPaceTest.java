@@ -11,12 +11,12 @@ class PollPaceTest {
 
   private long nowNanos = -70 * MILLISECOND;
   private long patienceNanos = 10 * MILLISECOND;
-  private boolean hasSpareCpu;
+  private CpuLoad cpu = CpuLoad.MODERATE;
+  private Senders senders = Senders.CLIENTS;
   private PollPace pace = sharedBy(1);
 
   private PollPace sharedBy(int loops) {
-    return new PollPace(
-        () -> patienceNanos, loops, () -> hasSpareCpu ? CpuLoad.LIGHT : CpuLoad.MODERATE, nowNanos);
+    return new PollPace(() -> patienceNanos, loops, () -> senders, () -> cpu, nowNanos);
   }
 
   @Test
@@ -47,11 +47,35 @@ class PollPaceTest {
   void whileCoresAreIdle_onlyAHeavyLoadPauses() {
     assertThat(longestPauseWithRequestsEvery(MILLISECOND)).isPositive();
 
-    hasSpareCpu = true;
+    cpu = CpuLoad.LIGHT;
     longestPauseWithRequestsEvery(MILLISECOND);
 
     assertThat(longestPauseWithRequestsEvery(MILLISECOND)).isZero();
     assertThat(longestPauseWithRequestsEvery(MILLISECOND / 5)).isPositive();
+  }
+
+  @Test
+  void anEdgeTurnsOutToBeASite_itsClientsKeepTheirBeatOnIdleCores_unlessTheyAreFew() {
+    cpu = CpuLoad.LIGHT;
+    patienceNanos = SHORT_PERIOD_NANOS;
+    assertThat(settledPauseWithRequestsEvery(MILLISECOND * 3 / 4)).isZero();
+
+    senders = Senders.CLIENTS_OF_A_SITE;
+
+    assertThat(settledPauseWithRequestsEvery(MILLISECOND * 3 / 4)).isBetween(1L, patienceNanos);
+    assertThat(settledPauseWithRequestsEvery(2 * MILLISECOND)).isZero();
+  }
+
+  @Test
+  void whatHasBeenGatheredAlready_isReadAtOnce_unlessItIsVeryMuchOrTheCoresAreFull() {
+    senders = Senders.GATHERERS;
+    patienceNanos = SHORT_PERIOD_NANOS;
+
+    assertThat(settledPauseWithRequestsEvery(MILLISECOND / 10)).isZero();
+    assertThat(settledPauseWithRequestsEvery(MILLISECOND / 30)).isBetween(1L, patienceNanos / 4);
+
+    cpu = CpuLoad.FULL;
+    assertThat(settledPauseWithRequestsEvery(MILLISECOND / 10)).isGreaterThan(patienceNanos / 2);
   }
 
   @Test
@@ -97,6 +121,11 @@ class PollPaceTest {
     pace.polled(nowNanos, 100);
 
     assertThat(pace.waitNanos(nowNanos + LONGEST_PERIOD_NANOS)).isNotPositive();
+  }
+
+  private long settledPauseWithRequestsEvery(long gapNanos) {
+    longestPauseWithRequestsEvery(gapNanos);
+    return longestPauseWithRequestsEvery(gapNanos);
   }
 
   private long longestPauseWithRequestsEvery(long gapNanos) {

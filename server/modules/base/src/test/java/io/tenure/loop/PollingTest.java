@@ -29,9 +29,9 @@ class PollingTest {
   }
 
   @Test
-  void clientsAreOnABeat_replicasAreStillHeardAtOnce() {
+  void clientsAreOnABeat_gatherersAreStillHeardAtOnce() {
     deadlines.expectBeat(beatNanos);
-    Polling polling = polledOnce(Senders.REPLICAS);
+    Polling polling = polledOnce(Senders.GATHERERS);
 
     assertThat(socket.armings).isOne();
     assertThat(polling.deadlineNanos(farNanos)).isEqualTo(farNanos);
@@ -54,7 +54,7 @@ class PollingTest {
   private Polling polledOnce(Senders senders) {
     long nowNanos = beatNanos - SHORT_PERIOD_NANOS / 2;
     var polling = new Polling(socket, nowNanos);
-    polling.allowPauses(() -> 0, 1, senders, nowNanos);
+    polling.allowPauses(() -> 0, 1, () -> senders, nowNanos);
     polling.isAnnounced = true;
     assertThat(polling.pollIfDue(nowNanos, deadlines)).isTrue();
     return polling;

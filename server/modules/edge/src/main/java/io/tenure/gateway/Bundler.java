@@ -12,8 +12,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Gathers a pass's messages for one leg into a {@link Carried} for each receiver. The link then
- * lets those wait for company.
+ * Gathers a pass's messages for one leg into a {@link Carried} for each receiver. Nothing waits
+ * beyond the pass, neither here nor on the link.
  */
 final class Bundler {
   /** So much fills dozens of packets, and gains nothing from further company. */

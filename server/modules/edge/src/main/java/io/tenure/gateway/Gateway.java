@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.micrometer.core.instrument.Counter;
 import io.tenure.cluster.Context;
+import io.tenure.loop.Beat;
+import io.tenure.loop.Cadence;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.Carried;
@@ -29,11 +31,17 @@ public final class Gateway implements Receiver {
   private static final ByteString NO_ROOM =
       ByteString.copyFromUtf8("the way to this edge has too many large results to carry");
 
+  private static final Beat POLLS = Beat.atMost(Cadence.SHORT_PERIOD_NANOS);
+
+  /** No lone client causes so many messages in a millisecond, and fewer would share few packets. */
+  private static final int COMPANY = 8;
+
   private final Context context;
   private final Bundler toHosts;
   private final Bundler toSites;
   private final WrongGuesses guesses;
   private final Counter carried;
+  private final Cadence cadence;
 
   /** For each lane of a site, the hosts with which it has talked since the last loss. */
   private final Map<Address, Set<String>> hostsOfLanes = new LinkedHashMap<>();
@@ -44,6 +52,21 @@ public final class Gateway implements Receiver {
     this.toSites = new Bundler(context.loop(), context.outbox(), Carried.Leg.TO_SITE);
     this.guesses = new WrongGuesses(context);
     this.carried = context.meters().counter("tenure.gateway.messages");
+    this.cadence = new Cadence(context.nanoTime());
+  }
+
+  /**
+   * How long its loop may leave the links unread. What one poll finds for one peer shares a packet,
+   * and that is the only wait for company at a gateway.
+   */
+  public long patienceNanos() {
+    cadence.arrived(0, context.loop().passNanos());
+    return cadence.gathers(POLLS, COMPANY) ? POLLS.periodNanos() : 0;
+  }
+
+  private void count(List<Message> messages) {
+    carried.increment(messages.size());
+    cadence.arrived(messages.size(), context.loop().passNanos());
   }
 
   @Override
@@ -73,7 +96,7 @@ public final class Gateway implements Receiver {
       toSites.add(lane, host, WayLost.getDefaultInstance());
       return;
     }
-    carried.increment(messages.size());
+    count(messages);
     for (Message message : messages) {
       if (message instanceof Call call && call.getGuessed()) {
         guesses.remember(lane, host.node(), call);
@@ -89,7 +112,7 @@ public final class Gateway implements Receiver {
       }
       return;
     }
-    carried.increment(messages.size());
+    count(messages);
     for (Message message : messages) {
       toSites.add(lane, host, message instanceof Reply reply ? judge(host, lane, reply) : message);
     }

@@ -8,6 +8,7 @@ import com.sun.management.ThreadMXBean;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
+import io.tenure.loop.Cadence;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
@@ -103,6 +104,25 @@ class CarryingTest {
         .containsExactly(new Letter(Address.gatewayIntake("a-host"), SITE, CALL));
     assertThat(passed(HOST, Leg.FROM_HOST, SITE, REPLY))
         .containsExactly(new Letter(SITE, HOST, REPLY));
+  }
+
+  @Test
+  void aGateway_letsItsLinksWaitForAPoll_onlyWhileItHasManyMessages() {
+    assertThat(patienceAfterCallsPerMillisecond(2)).isZero();
+    assertThat(patienceAfterCallsPerMillisecond(13)).isEqualTo(Cadence.SHORT_PERIOD_NANOS);
+    assertThat(patienceAfterCallsPerMillisecond(0)).isZero();
+  }
+
+  private long patienceAfterCallsPerMillisecond(int calls) {
+    long patienceNanos = 0;
+    for (int millis = 0; millis < 100; millis++) {
+      for (int i = 0; i < calls; i++) {
+        gateway.receive(SITE, carried(Leg.FROM_SITE, HOST, CALL));
+      }
+      loop.runFor(1);
+      patienceNanos = gateway.patienceNanos();
+    }
+    return patienceNanos;
   }
 
   @Test

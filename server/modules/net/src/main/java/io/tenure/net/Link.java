@@ -9,7 +9,6 @@ import io.tenure.loop.Beat;
 import io.tenure.loop.Cadence;
 import io.tenure.wire.Carried;
 import io.tenure.wire.Relayed;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -41,7 +40,7 @@ final class Link {
   private final Queue<Queued> aboutHomes = new MpscUnboundedArrayQueue<>(16);
   private final Queue<Queued> ordinary = new MpscUnboundedArrayQueue<>(128);
 
-  /** To or from a gateway. These go on {@linkplain CarriedBeats their beat}, or with any other. */
+  /** To or from a gateway. A poll or a commit has gathered these, so they keep no beat. */
   private final Queue<Queued> carried = new MpscUnboundedArrayQueue<>(16);
 
   /** Probes and the segments of tunnels. Only the loop's thread adds to it. */
@@ -51,14 +50,13 @@ final class Link {
   private final AtomicLong largestBytes = new AtomicLong();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
 
-  /** A timer of its own, so that no other frame waits for that slow beat. */
-  private final AtomicBoolean carryingScheduled = new AtomicBoolean();
+  /** The frames that keep a beat have a timer of their own, so that no other waits for it. */
+  private final AtomicBoolean beatScheduled = new AtomicBoolean();
 
   private final AtomicBoolean overflowed = new AtomicBoolean();
 
   private long relayedBytes;
   private long restUntilNanos = System.nanoTime();
-  private long carriedNanos = restUntilNanos - Duration.ofSeconds(1).toNanos();
 
   Link(Transport transport, String peer, TrafficClass trafficClass, EventLoop loop) {
     this.trafficClass = trafficClass;
@@ -86,8 +84,14 @@ final class Link {
       return;
     }
     long afterBytes = queuedBytes.addAndGet(frame.size());
-    queueFor(frame.message()).add(new Queued(frame, System.nanoTime()));
-    queued(frame, afterBytes);
+    Queue<Queued> queue = queueFor(frame.message());
+    queue.add(new Queued(frame, System.nanoTime()));
+    queued(frame, afterBytes, keepsBeat(queue) ? beatScheduled : drainScheduled);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean keepsBeat(Queue<Queued> queue) {
+    return queue == ordinary || queue == aboutHomes;
   }
 
   private Queue<Queued> queueFor(Message message) {
@@ -110,16 +114,16 @@ final class Link {
     }
     relayedBytes += frame.size();
     relayed.add(new Queued(frame, System.nanoTime()));
-    queued(frame, queuedBytes.addAndGet(frame.size()));
+    queued(frame, queuedBytes.addAndGet(frame.size()), drainScheduled);
     return true;
   }
 
-  private void queued(Frame frame, long afterBytes) {
+  private void queued(Frame frame, long afterBytes, AtomicBoolean isScheduled) {
     if (afterBytes / TRIM_EVERY_BYTES != (afterBytes - frame.size()) / TRIM_EVERY_BYTES) {
       largestBytes.accumulateAndGet(frame.size(), Math::max);
       loop.execute(transport::trimLinks);
     }
-    drainIn(0, frame.message() instanceof Carried ? carryingScheduled : drainScheduled);
+    drainIn(0, isScheduled);
   }
 
   /** Does nothing if that is scheduled already, or if the wait is endless. */
@@ -157,13 +161,11 @@ final class Link {
       if (ordinaryNanos > 0 && ordinaryNanos != Long.MAX_VALUE) {
         ordinaryNanos = beatFrom(nowNanos + ordinaryNanos) - nowNanos;
       }
-      long waitNanos =
-          Math.min(
-              Math.min(waitNanos(urgent, dueNanos), waitNanos(relayed, dueNanos)), ordinaryNanos);
-      long carriedWaitNanos = carriedWaitNanos(nowNanos, dueNanos);
-      if (waitNanos > 0 && carriedWaitNanos > 0) {
+      long waitNanos = Math.min(waitNanos(urgent, dueNanos), waitNanos(relayed, dueNanos));
+      waitNanos = Math.min(waitNanos, waitNanos(carried, dueNanos));
+      if (waitNanos > 0 && ordinaryNanos > 0) {
         drainIn(waitNanos, drainScheduled);
-        drainIn(carriedWaitNanos, carryingScheduled);
+        drainIn(ordinaryNanos, beatScheduled);
         return;
       }
       int expectedBytes = (int) Math.min(queuedBytes.get(), ScratchAllocator.SCRATCH_BYTES);
@@ -172,11 +174,8 @@ final class Link {
       int frames =
           takeDueFrames(urgent, dueNanos, out)
               + takeDueFrames(aboutHomes, dueNanos, out)
-              + takeDueFrames(ordinary, dueNanos, out);
-      if (waitNanos(carried, dueNanos) <= 0) {
-        frames += takeDueFrames(carried, dueNanos, out);
-        carriedNanos = out.readableBytes() < WRITE_BYTES ? nowNanos : carriedNanos;
-      }
+              + takeDueFrames(ordinary, dueNanos, out)
+              + takeDueFrames(carried, dueNanos, out);
       int ownBytes = out.readableBytes();
       frames += takeDueFrames(relayed, dueNanos, out);
       relayedBytes -= out.readableBytes() - ownBytes;
@@ -185,16 +184,6 @@ final class Link {
       restUntilNanos = out.readableBytes() < WRITE_BYTES ? beatFrom(nowNanos) : nowNanos;
       connection.write(out);
     }
-  }
-
-  /** The first in a beat does not wait. */
-  private long carriedWaitNanos(long nowNanos, long dueNanos) {
-    Queued first = carried.peek();
-    if (first == null) {
-      return Long.MAX_VALUE;
-    }
-    long beatNanos = CarriedBeats.firstAfter(carriedNanos, (Carried) first.frame().message());
-    return Math.max(first.sentNanos() - dueNanos, beatNanos - nowNanos);
   }
 
   /**

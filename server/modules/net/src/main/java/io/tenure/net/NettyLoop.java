@@ -6,6 +6,7 @@ import io.tenure.loop.CarriedLoop;
 import io.tenure.loop.LoopPool;
 import io.tenure.loop.Senders;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** A loop with sockets, which protocol logic shares with the Netty handlers that serve them. */
 public final class NettyLoop extends CarriedLoop {
@@ -27,8 +28,8 @@ public final class NettyLoop extends CarriedLoop {
     return events;
   }
 
-  /** Any thread may call this. The patience is asked for on the loop. See {@link #pace}. */
-  public void allowPauses(LongSupplier patienceNanos, int sharers, Senders senders) {
+  /** Any thread may call this. The suppliers are asked on the loop. See {@link #pace}. */
+  public void allowPauses(LongSupplier patienceNanos, int sharers, Supplier<Senders> senders) {
     execute(() -> pace(patienceNanos, sharers, senders));
   }
 }

@@ -12,11 +12,13 @@ import com.google.protobuf.Message;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.unix.RawUnixChannelOption;
 import io.tenure.wire.Address;
 import io.tenure.wire.Carried;
 import io.tenure.wire.Echo;
+import io.tenure.wire.Hello;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.Receiver;
@@ -33,6 +35,8 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(60)
 class LinkTest {
@@ -76,7 +80,7 @@ class LinkTest {
   }
 
   @Test
-  void framesForAGatewayComeSingly_theyKeepTheirOrderAndShareOneWriteABeat() throws Exception {
+  void framesForAGatewayComeSingly_theyKeepTheirOrder() throws Exception {
     NodeInfo far = node("far");
     var receiver = new Transport(far, loops.next(), _ -> 0);
     BlockingQueue<Object> arrivals = new LinkedBlockingQueue<>();
@@ -85,10 +89,6 @@ class LinkTest {
     var sender = new Transport(node("near"), loops.next(), _ -> 0);
     sender.locate(far);
     Outbox outbox = sender.outbox(Address.edgeLane("near", 0));
-    outbox.send(Address.gateway("far"), carried(-1));
-    arrivals.take();
-    long writes = sender.tally.writes.get();
-    long startNanos = System.nanoTime();
 
     for (int i = 0; i < MESSAGES; i++) {
       outbox.send(Address.gateway("far"), carried(i));
@@ -98,8 +98,26 @@ class LinkTest {
     for (int i = 0; i < MESSAGES; i++) {
       assertThat(arrivals.take()).isEqualTo(carried(i));
     }
-    long beats = (System.nanoTime() - startNanos) / MILLISECONDS.toNanos(4);
-    assertThat(sender.tally.writes.get() - writes).isLessThan(beats + 10);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FROM_SITE", "TO_HOST", "FROM_HOST", "TO_SITE"})
+  void bundlesFollowEachOtherAtOnce_noneWaitsForATimer(Carried.Leg leg) throws IOException {
+    var home = new EmbeddedChannel();
+    home.freezeTime();
+    var sender = new Transport(node("near"), home.eventLoop(), _ -> 0);
+    Hello hello = Hello.newBuilder().setStartedMillis(1).setNode(node("far")).build();
+    new EmbeddedChannel(new Connection(sender, null)).writeInbound(Frame.of(hello));
+    long writes = sender.tally.writes.get();
+
+    for (int i = 1; i <= MESSAGES; i++) {
+      sender
+          .outbox(Address.gateway("near"))
+          .send(Address.gateway("far"), Carried.newBuilder().setLeg(leg).build());
+      home.runPendingTasks();
+
+      assertThat(sender.tally.writes.get() - writes).isEqualTo(i);
+    }
   }
 
   private static Carried carried(int number) {
