@@ -212,7 +212,6 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     channel = context.channel();
     decoder = context.pipeline().get(FrameDecoder.class);
     transport.tally.connections.incrementAndGet();
-    Sockets.avoidProbingPauses(channel);
     if (met != null) {
       trafficClass =
           Objects.requireNonNullElse(

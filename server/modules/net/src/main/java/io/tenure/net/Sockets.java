@@ -7,6 +7,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
@@ -20,6 +21,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.RawUnixChannelOption;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tenure.loop.LoopPool;
 import io.tenure.net.detour.PacketCounts;
@@ -77,7 +79,22 @@ public final class Sockets {
   }
 
   static Channel newChannel() {
-    return limitPackets(Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel());
+    Channel channel = Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+    avoidBbr(channel);
+    return limitPackets(channel);
+  }
+
+  /** Listens for links, which get the options that {@link #newChannel} gives to dialled ones. */
+  static Channel bindForLinks(ServerBootstrap server, InetSocketAddress address) {
+    var options =
+        new ChannelInitializer<Channel>() {
+          @Override
+          protected void initChannel(Channel listener) {
+            avoidBbr(listener);
+            limitPackets(listener);
+          }
+        };
+    return bind(server.handler(options), address);
   }
 
   /**
@@ -97,9 +114,12 @@ public final class Sockets {
   /**
    * Where BBR is the kernel's default, it holds a connection to four packets in flight every ten
    * seconds, to measure the path. Over a distance, small messages then wait for a round trip.
+   *
+   * <p>This has to come before the connection does. One that has begun under BBR stays paced for
+   * good, which spreads each burst over a part of the round trip.
    */
-  static void avoidProbingPauses(Channel channel) {
-    if (channel instanceof EpollSocketChannel && !setCongestionControl(channel, "cubic")) {
+  private static void avoidBbr(Channel channel) {
+    if (channel instanceof UnixChannel && !setCongestionControl(channel, "cubic")) {
       setCongestionControl(channel, "reno"); // Anybody may choose this one.
     }
   }

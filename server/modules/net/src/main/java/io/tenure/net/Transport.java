@@ -144,14 +144,12 @@ public final class Transport {
   }
 
   public void listen(InetSocketAddress address) {
-    Channel listener =
-        Sockets.bind(
-            new ServerBootstrap()
-                .group(loop)
-                .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, BUFFER)
-                .childHandler(pipeline(null)),
-            address);
-    Sockets.limitPackets(listener);
+    Sockets.bindForLinks(
+        new ServerBootstrap()
+            .group(loop)
+            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, BUFFER)
+            .childHandler(pipeline(null)),
+        address);
   }
 
   /** For a node that is about to halt. It hears and sends nothing more. */

@@ -9,7 +9,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
@@ -165,15 +168,30 @@ class LinkTest {
   }
 
   @Test
-  void whateverTheSystemPrefers_aLinkDoesNotUseBbr() throws Exception {
+  void whateverTheSystemPrefers_neitherEndOfALinkEverUsesBbr() throws Exception {
     assumeTrue(Epoll.isAvailable());
-    Channel channel = Sockets.newChannel();
-    loops.register(channel).sync();
+    Channel dialling = Sockets.newChannel();
+    loops.register(dialling).sync();
+    var accepted = new CompletableFuture<String>();
+    var noting =
+        new ChannelInitializer<Channel>() {
+          @Override
+          protected void initChannel(Channel channel) {
+            accepted.complete(congestionControlOf(channel));
+          }
+        };
+    Channel listener =
+        Sockets.bindForLinks(
+            new ServerBootstrap().group(loops).childHandler(noting), Sockets.parse("127.0.0.1:0"));
 
-    Sockets.avoidProbingPauses(channel);
+    assertThat(congestionControlOf(dialling)).isIn("cubi", "reno");
+    dialling.connect(listener.localAddress()).sync();
+    assertThat(accepted.get()).isIn("cubi", "reno");
+  }
 
+  private static String congestionControlOf(Channel channel) {
     ByteBuffer name = channel.config().getOption(new RawUnixChannelOption("name", 6, 13, 4));
-    assertThat(US_ASCII.decode(name.clear()).toString()).isIn("cubi", "reno");
+    return US_ASCII.decode(name.clear()).toString();
   }
 
   /** A node of a large cluster, which lets a link go after a second or two. */
