@@ -523,7 +523,8 @@ public final class Shard implements Machine {
       }
       contest(outcome.getHolder(), Contested.newBuilder().setObject(object).setInsists(insists));
     } else if (!outcome.getHeir().isEmpty()) {
-      askHeirToMakeWay(object, outcome.getHeir());
+      // The claimant may be the heir itself, whose claim was put off for another reason.
+      ledger.heirInTheWay(object, claimant).ifPresent(heir -> askHeirToMakeWay(object, heir));
     }
     return outcome;
   }

@@ -74,7 +74,12 @@ public final class LoneShard {
   }
 
   public List<Answer> answers() {
-    return sent.stream().filter(Answer.class::isInstance).map(Answer.class::cast).toList();
+    return sent(Answer.class);
+  }
+
+  /** What has been sent since the last question or batch came. */
+  <T> List<T> sent(Class<T> kind) {
+    return sent.stream().filter(kind::isInstance).map(kind::cast).toList();
   }
 
   /** Applies one entry at once. */
@@ -170,6 +175,6 @@ public final class LoneShard {
     sent.clear();
     shard.receive(Address.host("host"), message);
     pass(Duration.ofMillis(5));
-    return sent.stream().filter(reply::isInstance).map(reply::cast).toList().getLast();
+    return sent(reply).getLast();
   }
 }

@@ -3,6 +3,7 @@ package io.tenure.store.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.legacy.ProtoOperation;
+import io.tenure.wire.Contested;
 import io.tenure.wire.Question;
 import io.tenure.wire.Shares;
 import io.tenure.wire.TrialLease;
@@ -39,6 +40,15 @@ class UnusedNamesTest {
   @Test
   void tenancyOfAnotherShardHasTheHeirsNumber_itWaitsForTheHeir() {
     assertThat(grantsTrial(SHARD + 1, HEIR)).isFalse();
+  }
+
+  @Test
+  void heirsOwnClaimIsPutOff_itIsNotAskedToGiveUpItsShare() {
+    assertThat(grantsTrial(SHARD, HEIR)).isTrue();
+
+    assertThat(shard.claim(NAME).getTenancy()).isZero();
+
+    assertThat(shard.sent(Contested.class)).isEmpty();
   }
 
   private boolean grantsTrial(int shardOfTenancy, long tenancy) {
