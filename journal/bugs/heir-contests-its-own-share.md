@@ -4,7 +4,7 @@ We found it by counting who contests shares in a region's failover. [An earlier 
 
 ## How it showed
 
-A fifth of a failover's takeovers were claimed in the log, and so took a second commit. With no fault at all, a third to a half of the first writes to new names went the same way in a small run of `peak`.
+A fifth of a failover's takeovers were claimed in the log, and so took a second commit. With no fault at all, 44 of 251 starts, nearly all of new names, went the same way in a small run of `peak`.
 
 ## Cause
 
@@ -19,7 +19,7 @@ The leader asks `Ledger.heirInTheWay`, as it already did when it logged a claim.
 
 ## Cost
 
-None. In two small runs of `peak-region-loss`, shares were given up 90 times before the change, and never after it.
+None. In two small runs of `peak-region-loss`, shares were given up 78 times after the fault without the fix, and 4 times with it.
 
 ## Test
 
