@@ -218,10 +218,11 @@ class JavaPlacesTest {
         Account(String plan) { %s }
         void rename(String to) { id = to; }
         void setLimit(int to) { limit = to; }
-        """;
+        """
+            .formatted(body);
     var history = ShapeHistory.EMPTY.with(load(source.formatted("")).places());
 
-    assertThat(history.objectionsTo(load(source.formatted(added.formatted(body))).places()))
+    assertThat(history.objectionsTo(load(source.formatted(added)).places()))
         .hasSize(isRefused ? 1 : 0)
         .allSatisfy(it -> assertThat(it.text()).contains("limit", "@WhenAbsent"));
   }
