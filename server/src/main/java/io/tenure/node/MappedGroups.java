@@ -1,5 +1,7 @@
 package io.tenure.node;
 
+import io.tenure.wire.Formats;
+import java.util.stream.Stream;
 import io.tenure.cluster.Layout;
 import io.tenure.legacy.OldDamage;
 import io.tenure.store.shard.leading.GroupLocator;
@@ -37,6 +39,22 @@ public record MappedGroups(Supplier<Layout> layout) implements GroupLocator {
   @Override
   public Optional<String> rightfulHost(int shard, String object) {
     return layout.get().crew(shard).ownerOf(object);
+  }
+
+  /** A replica of format 5 would hand the lead back. */
+  @Override
+  public String standInOf(int shard, Stream<String> servingHosts) {
+    Layout now = layout.get();
+    Group group = now.group(shard);
+    if (now.map().getFormat() < Formats.SIXTH
+        || group.getRefuge().isEmpty()
+        || servingHosts.map(now::regionOf).anyMatch(group.getHome()::equals)) {
+      return "";
+    }
+    return group.getMembersList().stream()
+        .filter(member -> now.regionOf(member).equals(group.getRefuge()))
+        .findFirst()
+        .orElse("");
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.tenure.simulation;
 
+import io.tenure.group.Log;
+import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -30,6 +32,8 @@ final class ScaleGroup {
   private Group group;
   private List<SimNode> voters = List.of();
   private SimNode leader;
+  private SimNode standIn;
+  private boolean isHandingOver;
   private long term;
   private long electionNanos;
   private long loggedBytes;
@@ -69,7 +73,7 @@ final class ScaleGroup {
               group.getId(),
               node.id(),
               table,
-              entry -> propose(node, entry),
+              logOf(node),
               node.loop(),
               network.outbox(address));
       replicas.put(node, new Replica(table, machines.create(parts)));
@@ -77,6 +81,39 @@ final class ScaleGroup {
       if (leader != null) {
         announceTo(node);
       }
+    }
+  }
+
+  private Log logOf(SimNode node) {
+    return new Log() {
+      @Override
+      public void propose(ByteString entry) {
+        ScaleGroup.this.propose(node, entry);
+      }
+
+      @Override
+      public void nameStandIn(String id) {
+        if (node == leader && network.nodes.get(id) != standIn) {
+          standIn = network.nodes.get(id);
+          world.after(0, ScaleGroup.this::handOverToStandIn);
+        }
+      }
+    };
+  }
+
+  /** The word to stand, a vote and the first commit take two and a half round trips. */
+  private void handOverToStandIn() {
+    if (standIn != null && standIn != leader && best() == standIn) {
+      long gapNanos = 5 * ScaleNetwork.oneWayNanos(leader, standIn);
+      long ofTerm = term++;
+      catchUp(leader, machine -> machine.leaderChanged("", ofTerm));
+      isHandingOver = true;
+      world.after(
+          gapNanos,
+          () -> {
+            isHandingOver = false;
+            lead(best());
+          });
     }
   }
 
@@ -92,16 +129,27 @@ final class ScaleGroup {
     if (replicas.keySet().containsAll(wanted) && (voters.isEmpty() || canLead(leader))) {
       voters = wanted;
     }
-    if (leader != null && !canLead(leader) && world.nowNanos() < electionNanos) {
+    if (isHandingOver || (leader != null && !canLead(leader) && world.nowNanos() < electionNanos)) {
       return;
     }
     electionNanos = world.nowNanos() + ELECTION_NANOS;
-    SimNode best = voters.stream().filter(this::canLead).findFirst().orElse(leader);
-    if (best != leader) {
-      leader = best;
-      term++;
-      replicas.keySet().forEach(this::announceTo);
+    if (best() != leader) {
+      lead(best());
     }
+  }
+
+  private SimNode best() {
+    return Stream.of(voters.stream().limit(1), voters.stream().filter(it -> it == standIn), voters.stream())
+        .flatMap(some -> some)
+        .filter(this::canLead)
+        .findFirst()
+        .orElse(leader);
+  }
+
+  private void lead(SimNode next) {
+    leader = next;
+    term++;
+    replicas.keySet().forEach(this::announceTo);
   }
 
   private void announceTo(SimNode node) {
@@ -119,7 +167,7 @@ final class ScaleGroup {
 
   private void propose(SimNode from, ByteString entry) {
     long ofTerm = term;
-    if (from != leader || !canLead(from)) {
+    if (from != leader || isHandingOver || !canLead(from)) {
       return;
     }
     long oneWayNanos =

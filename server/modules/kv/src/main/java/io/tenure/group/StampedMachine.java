@@ -60,6 +60,11 @@ public final class StampedMachine implements Machine {
             parts.log().keepScrubbed(round);
           }
 
+          @Override
+          public void nameStandIn(String node) {
+            parts.log().nameStandIn(node);
+          }
+
           private ShardEntry stamp() {
             int format = Math.max(loggedFormat, mappedFormat.getAsInt());
             return format == Formats.FIRST

@@ -1,5 +1,6 @@
 package io.tenure.raft;
 
+import java.util.function.Predicate;
 import static java.util.Comparator.comparingInt;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -111,6 +112,26 @@ final class LeaderDuties {
     silence.heard(peer);
     // On a very slow node, the next tick may be long in coming.
     makeWayIfSlow(nowNanos);
+  }
+
+  /**
+   * A failover does not wait for the next tick. Returns whether the stand-in has yet to say that it
+   * is fit.
+   */
+  boolean makeWayForStandIn(Placement placement, long nowNanos) {
+    boolean isDue =
+        engine.proposals.standIn.isNew(nowNanos)
+            && stillLeads()
+            && nowNanos - idleUntilNanos >= 0
+            && !engine.context.cannotSave();
+    if (isDue) {
+      makeWayForBetter(placement, engine.settledVoters(), nowNanos);
+    }
+    return isDue && stillLeads();
+  }
+
+  private boolean stillLeads() {
+    return engine.raft.leads() && engine.term() == term;
   }
 
   /** However late the reply is, the peer is there. But one that cannot save is as good as lost. */
@@ -258,7 +279,7 @@ final class LeaderDuties {
    * be far slower than the successor at the same small work.
    */
   private void makeWayIfSlow(long nowNanos) {
-    boolean isFree = !relievers.isEmpty() && engine.raft.leads() && engine.term() == term;
+    boolean isFree = !relievers.isEmpty() && stillLeads();
     long errandNanos = isFree ? engine.errands.usualNanos() : 0;
     ReplicaId successor =
         peers
@@ -307,14 +328,21 @@ final class LeaderDuties {
     } else if (survivors.isPresent()) {
       changeVoters(voters, survivors.get(), nowNanos);
     } else {
-      peers
-          .bestSuccessor(
-              betters(placement).stream().filter(voters::contains).toList(),
-              engine.errands::usualNanos,
-              engine.raft::roundTripNanos,
-              nowNanos)
-          .ifPresent(successor -> handOver(successor, "that is nearer home", nowNanos));
+      makeWayForBetter(placement, voters, nowNanos);
     }
+  }
+
+  private void makeWayForBetter(Placement placement, List<ReplicaId> voters, long nowNanos) {
+    Predicate<ReplicaId> isAwaited = it -> engine.proposals.standIn.isAwaited(it, nowNanos);
+    peers
+        .bestSuccessor(
+            betters(placement).stream().filter(voters::contains).toList(), isAwaited, engine.errands::usualNanos, engine.raft::roundTripNanos, nowNanos)
+        .ifPresent(
+            successor -> {
+              String why =
+                  isAwaited.test(successor) ? "its objects go there" : "that is nearer home";
+              handOver(successor, why, nowNanos);
+            });
   }
 
   /** The two voters to go on with, if the third has long been silent and the second is sound. */
@@ -347,9 +375,11 @@ final class LeaderDuties {
     return replicas.stream().filter(replica -> !replica.equals(self)).toList();
   }
 
-  /** Home, and while that is away the member nearest to it, where its clients and objects go. */
+  /** Home, and while that is away the machine's stand-in, or else the member nearest to home. */
   private List<ReplicaId> betters(Placement placement) {
-    return placement.wantedVoters().subList(0, placement.rank(self.node()));
+    return engine.proposals.standIn.reorder(placement.wantedVoters()).stream()
+        .takeWhile(member -> !member.node().equals(self.node()))
+        .toList();
   }
 
   private boolean isStopping() {

@@ -118,9 +118,12 @@ final class PeerAnswers {
    * The first of the candidates that is steadily fit. Every change of leader makes the group wait,
    * so there is none while a better candidate has just returned, and will probably be fit soon.
    * Neither is there while that one is so slow that it would only hand over again.
+   *
+   * @param isAwaited says of a candidate that it need only be fit, since a failover waits for it
    */
   Optional<ReplicaId> bestSuccessor(
       List<ReplicaId> bestFirst,
+      Predicate<ReplicaId> isAwaited,
       LongSupplier errandNanos,
       ToLongFunction<ReplicaId> roundTripNanos,
       long nowNanos) {
@@ -128,7 +131,11 @@ final class PeerAnswers {
         .filter(peer -> fresh(peer, nowNanos).filter(it -> it.answer.getIsOnProbation()).isEmpty())
         .filter(peer -> isSteadilyFit(peer, nowNanos) || hasJustReturned(peer, nowNanos))
         .findFirst()
-        .filter(peer -> isSteadilyFit(peer, nowNanos))
+        .filter(
+            peer ->
+                isAwaited.test(peer)
+                    ? fresh(peer, nowNanos).filter(Peer::fit).isPresent()
+                    : isSteadilyFit(peer, nowNanos))
         .filter(
             peer -> !isTooSlow(peer, errandNanos.getAsLong(), roundTripNanos.applyAsLong(peer)));
   }

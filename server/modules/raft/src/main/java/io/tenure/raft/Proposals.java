@@ -66,6 +66,9 @@ final class Proposals implements Log, AutoCloseable {
   /** As in {@link #keepScrubbed}, or negative if the machine has not asked for that. */
   volatile long scrubRound = -1;
 
+  volatile StandIn standIn = StandIn.NONE;
+  volatile Runnable onStandIn = () -> {};
+
   Proposals(Runnable onProposed, LongSupplier nanoTime, PeerClocks peerClocks, SharedRoom room) {
     this.onProposed = onProposed;
     this.nanoTime = nanoTime;
@@ -147,6 +150,14 @@ final class Proposals implements Log, AutoCloseable {
   @Override
   public void keepScrubbed(long round) {
     scrubRound = round;
+  }
+
+  @Override
+  public void nameStandIn(String node) {
+    if (!node.equals(standIn.node())) {
+      standIn = new StandIn(node, nanoTime.getAsLong());
+      onStandIn.run();
+    }
   }
 
   boolean mayWaitForCompany() {

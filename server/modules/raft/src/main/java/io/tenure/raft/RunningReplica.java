@@ -1,5 +1,6 @@
 package io.tenure.raft;
 
+import static java.util.function.Predicate.not;
 import io.tenure.raft.core.Position;
 import io.tenure.raft.core.Voters;
 import io.tenure.raft.election.CommittedEntries;
@@ -103,6 +104,13 @@ final class RunningReplica {
     this.orderlyStop = new OrderlyStop(context.self());
     this.silence = new SilentVoters(context.loop().nanoTime());
     this.probedNanos = context.loop().nanoTime() - PROBE_EVERY_NANOS;
+    engine.proposals.onStandIn = () -> engine.execute(this::standInNamed);
+  }
+
+  private void standInNamed() {
+    if (leadership != null && leadership.makeWayForStandIn(placement.get(), engine.nanoTime())) {
+      probe(placement.get().members().stream().filter(not(context.self().node()::equals)).toList());
+    }
   }
 
   void receive(String peer, RaftMessage message) {
@@ -461,6 +469,7 @@ final class RunningReplica {
     loneSurvivor.heard(peer, answer.getAdmitted()).ifPresent(three -> standAmong(three, List.of()));
     if (leadership != null && !message.getCannotSave()) {
       leadership.heard(peer, answer, context.loop().nanoTime());
+      leadership.makeWayForStandIn(placement.get(), context.loop().nanoTime());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tenure.raft;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
@@ -37,6 +38,45 @@ class ElectionTest extends GroupTestBase {
 
     group.awaitLeader("c");
     group.write(group.awaitLeader("b"), 3);
+  }
+
+  /** Proving steady would take two seconds, and so eight probes. */
+  @Test
+  void aStandInIsNamedWhileHomeIsLost_itLeadsAtOnceAndUntilHomeReturns() {
+    group.write("a", 3);
+    group.awaitAllSavedOn("b", "c");
+    group.stop("a");
+    String first = group.awaitLeader("b", "c");
+    String standIn = first.equals("b") ? "c" : "b";
+    var answers = new AtomicInteger();
+    group.network.tamperByRoute(
+        (route, message) -> {
+          boolean counts = route.from().equals(standIn) && !group.leads(standIn);
+          answers.addAndGet(counts && ((RaftMessage) message).hasAnswer() ? 1 : 0);
+          return message;
+        });
+
+    nameStandIn(standIn, "b", "c");
+
+    group.write(group.awaitLeader(standIn), 3);
+    assertThat(answers).hasValueLessThan(5);
+    Group.await().during(Duration.ofSeconds(4)).until(() -> group.leads(standIn));
+    group.start("a");
+    group.write(group.awaitLeader("a"), 3);
+  }
+
+  @Test
+  void aStandInIsNamedWhileHomeLeads_homeLeadsOn() {
+    nameStandIn("c", "a", "b", "c");
+
+    Group.await().during(Duration.ofSeconds(3)).until(() -> group.leads("a"));
+  }
+
+  private void nameStandIn(String standIn, String... replicas) {
+    for (String replica : replicas) {
+      var parts = group.notebook(replica).parts;
+      parts.loop().execute(() -> parts.log().nameStandIn(standIn));
+    }
   }
 
   @Test

@@ -96,7 +96,7 @@ class PeerAnswersTest {
                   nowNanos));
     }
     return peers.bestSuccessor(
-        List.of(HOME, NEAR), () -> millis(ownErrandMillis), _ -> millis(30), nowNanos);
+        List.of(HOME, NEAR), _ -> false, () -> millis(ownErrandMillis), _ -> millis(30), nowNanos);
   }
 
   private static long millis(long millis) {

@@ -472,8 +472,15 @@ public final class Shard implements Machine {
       answers.forEach(Runnable::run);
       if (mayHaveEnded) {
         announceRoster();
+        nameStandIn();
       }
     }
+  }
+
+  /** Once home's hosts are gone, the lead goes where the objects are about to. */
+  private void nameStandIn() {
+    Stream<String> hosts = ledger.tenancies.alive().stream().map(TenancyRecord::getHost);
+    parts.log().nameStandIn(groups.standInOf(parts.group(), hosts));
   }
 
   private void announceRoster() {
@@ -566,6 +573,7 @@ public final class Shard implements Machine {
     }
     lastTickNanos = nowNanos;
     reservations.dropExpired(nowNanos);
+    nameStandIn();
     if (leadership.leads()) {
       expiry
           .overdue(ledger.tenancies.alive(), nowNanos)

@@ -1,5 +1,6 @@
 package io.tenure.store.shard.leading;
 
+import java.util.stream.Stream;
 import io.tenure.legacy.OldDamage;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.TransferOrder;
@@ -57,6 +58,14 @@ public interface GroupLocator {
   /** The host that should run an object of this shard, if the map names one. */
   default Optional<String> rightfulHost(int shard, String object) {
     return Optional.empty();
+  }
+
+  /**
+   * The member beside the hosts that take a shard's objects if these are all that still serve it.
+   * It is empty while any of those is at home, and if the map's order of members will do.
+   */
+  default String standInOf(int shard, Stream<String> servingHosts) {
+    return "";
   }
 
   /** Whether the shard has no replicas any more, and so will never answer. */
