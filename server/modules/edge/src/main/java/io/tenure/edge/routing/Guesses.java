@@ -34,13 +34,14 @@ final class Guesses {
   }
 
   /**
-   * Empty if it is better to ask. A guess goes only to the edge's own region or its site's nearest,
-   * since a wrong one is dear elsewhere.
+   * Empty if it is better to ask. A wrong guess is dear outside the edge's own region or its site's
+   * nearest. So one goes further only from a site whose region is lost, where asking is dear too.
    */
   Optional<Hint> make(Invocation invocation) {
     String here = context.layout().regionServing(context.self().getRegion());
     boolean isWantedElsewhere = !invocation.home().isEmpty() && !invocation.home().equals(here);
-    if ((shareRight < 0.5 || isWantedElsewhere) && !hosts.hasGatewayTo(here)) {
+    boolean isLikely = shareRight >= 0.5 && !isWantedElsewhere;
+    if (!isLikely && !hosts.hasGatewayTo(here)) {
       return Optional.empty();
     }
     int shard = likelyHome(invocation.object());
@@ -49,9 +50,14 @@ final class Guesses {
             .choose(invocation.object(), shard, List.of())
             .filter(Candidates.Candidate::mayDecline)
             .map(Candidates.Candidate::host)
-            .filter(chosen -> context.layout().regionOf(chosen).equals(here));
+            .filter(
+                chosen -> context.layout().regionOf(chosen).equals(here) || (isLikely && isCutOffFrom(here)));
     host.ifPresent(_ -> made.increment());
     return host.map(chosen -> new Hint(shard, chosen, 0, 0));
+  }
+
+  private boolean isCutOffFrom(String region) {
+    return !region.equals(context.self().getRegion()) && !hosts.hasGatewayTo(region);
   }
 
   /** A name that had no hint turns out to have this home. */

@@ -34,6 +34,10 @@ public abstract class RoutedCall extends PendingCall {
 
   private int shard;
   private int retries;
+
+  /** Those of the retries that followed the loss of a link or a host, and so say nothing else. */
+  private int lostOnTheWay;
+
   private boolean contests;
   private boolean hasAskedDirectory;
 
@@ -157,7 +161,7 @@ public abstract class RoutedCall extends PendingCall {
 
   private void guessOrAsk() {
     Optional<Hint> guess =
-        retries == 0 && decliners.isEmpty() ? router.guesses.make(invocation) : Optional.empty();
+        retries == lostOnTheWay && decliners.isEmpty() ? router.guesses.make(invocation) : Optional.empty();
     if (guess.isPresent()) {
       crewShard = guess.get().shard();
       send(guess.get(), /* mayDecline= */ true);
@@ -447,6 +451,7 @@ public abstract class RoutedCall extends PendingCall {
   @Override
   protected final void lost(boolean blameRoute) {
     hasOverdueAttempt |= blameRoute;
+    lostOnTheWay += blameRoute ? 0 : 1;
     startOver(blameRoute);
   }
 
