@@ -19,7 +19,9 @@ class LossTest {
     assertThat(loss.first.percentByRegion()).hasSize(3);
     assertThat(loss.first.mostPercentOnAHost()).isLessThan(55);
     assertThat(loss.later.owners).isEqualTo(loss.first.owners);
-    assertThat(loss.later.medianMillis()).isLessThan(loss.soon.medianMillis() - 100);
+    assertThat(List.of(loss.soon, loss.later))
+        .as("led in their refuges")
+        .allMatch(it -> it.medianMillis() < 230);
   }
 
   @Test

@@ -1,11 +1,11 @@
 package io.tenure.cluster;
 
+import static java.util.function.Predicate.not;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Question;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +25,6 @@ public final class GroupClient {
   private static final long DOUBT_NANOS = Duration.ofMillis(400).toNanos();
   private static final long FIRST_RESEND_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long SOON_NANOS = Duration.ofMillis(100).toNanos();
-  private static final long SHUN_NANOS = Duration.ofSeconds(5).toNanos();
 
   /**
    * More than this, and two shards are probably naming each other while a verdict is on its way.
@@ -48,7 +47,7 @@ public final class GroupClient {
   private final Context context;
   private final Leaders leaders;
   private final Map<Long, Open> open = new LinkedHashMap<>();
-  private final Map<String, Long> silentSinceNanos = new HashMap<>();
+  private final SilentReplicas silent = new SilentReplicas();
   private long nextId;
 
   public GroupClient(Context context) {
@@ -90,7 +89,11 @@ public final class GroupClient {
   public void answered(Answer answer) {
     Open asked = open.get(answer.getId());
     if (asked == null) {
+      silent.answered(answer.getId());
       return;
+    }
+    if (asked.question.hasFindHome()) {
+      silent.answeredLookup(asked.sentTo, context.loop().passNanos());
     }
     if (answer.hasShareIsAt() && followsShare(asked.question)) {
       turnTo(asked, answer.getShareIsAt());
@@ -119,7 +122,8 @@ public final class GroupClient {
     boolean beginsToServe = leaders.learnThatItServes(leader);
     if (isNew || beginsToServe) {
       for (Open asked : open.values()) {
-        if (asked.group == leader.getGroup() && (isNew || asked.wasDeclined)) {
+        boolean needsLeader = !asked.question.hasFindHome() || silent.contains(asked.sentTo);
+        if (asked.group == leader.getGroup() && ((isNew && needsLeader) || asked.wasDeclined)) {
           send(asked);
         }
       }
@@ -128,7 +132,7 @@ public final class GroupClient {
   }
 
   public void linkLost(String node) {
-    silentSinceNanos.put(node, context.nanoTime());
+    silent.add(node, context.nanoTime());
     for (Open asked : open.values()) {
       if (asked.sentTo.equals(node)) {
         resendSoon(asked);
@@ -138,7 +142,7 @@ public final class GroupClient {
 
   public void tick() {
     long nowNanos = context.nanoTime();
-    silentSinceNanos.values().removeIf(sinceNanos -> nowNanos - sinceNanos > SHUN_NANOS);
+    silent.forgetOld(nowNanos);
     // A copy, because an asker that gives up may ask something else at once.
     for (Open asked : List.copyOf(open.values())) {
       boolean isInVain = !followsShare(asked.question) && context.layout().hasRetired(asked.group);
@@ -150,13 +154,43 @@ public final class GroupClient {
       if (nowNanos - asked.resendNanos >= 0) {
         // A replica that declines, as a new leader does for a moment, can still answer lookups.
         if (!asked.wasDeclined) {
-          silentSinceNanos.put(asked.sentTo, nowNanos);
+          silent.add(asked.sentTo, nowNanos);
           // The shard may have retired since this node's map showed it empty.
           followMap(asked);
         }
         send(asked);
       } else if (nowNanos - asked.sentNanos > DOUBT_NANOS) {
         leaders.watch(asked.group);
+      }
+      if (asked.question.hasFindHome() && !asked.wasDeclined) {
+        leaveSilentReplica(asked, nowNanos);
+      }
+    }
+  }
+
+  /** Every call without a hint waits for a lookup, and in a failover that is most of them. */
+  private void leaveSilentReplica(Open lookup, long nowNanos) {
+    long quietSinceNanos = nowNanos - context.layout().timeouts().quietNanos();
+    if (!silent.contains(lookup.sentTo)
+        && lookup.sentNanos - quietSinceNanos < 0
+        && !silent.hasAnsweredSince(lookup.sentTo, quietSinceNanos)) {
+      silent.add(lookup.sentTo, nowNanos);
+    }
+    if (silent.contains(lookup.sentTo)
+        && !silent.hasAnsweredSince(lookup.sentTo, quietSinceNanos)
+        && nearestReplica(lookup.group).filter(not(silent::contains)).isPresent()) {
+      send(lookup);
+    }
+  }
+
+  private void probeNearerReplicas(Open lookup) {
+    for (String replica : replicasNearest(lookup.group)) {
+      if (replica.equals(lookup.sentTo) || !silent.contains(replica)) {
+        return;
+      }
+      if (silent.tryToProbe(replica, nextId, context.nanoTime())) {
+        Question copy = lookup.question.toBuilder().setId(nextId++).build();
+        context.outbox().send(Address.replica(replica, lookup.group), copy);
       }
     }
   }
@@ -201,6 +235,9 @@ public final class GroupClient {
     asked.resendNanos = asked.sentNanos + (target.isEmpty() ? SOON_NANOS : FIRST_RESEND_NANOS);
     target.ifPresent(
         node -> context.outbox().send(Address.replica(node, asked.group), asked.question));
+    if (asked.question.hasFindHome() && asked.sends == 1) {
+      probeNearerReplicas(asked);
+    }
   }
 
   /** Followers have the events too, but later, so they are asked only if the leader is silent. */
@@ -210,17 +247,21 @@ public final class GroupClient {
     }
     Optional<String> leader = leaders.guess(asked.group);
     return asked.question.hasReadEvents()
-            && leader.filter(silentSinceNanos::containsKey).isPresent()
+            && leader.filter(silent::contains).isPresent()
         ? nearestReplica(asked.group)
         : leader;
   }
 
   private Optional<String> nearestReplica(int group) {
-    for (String replica : context.layout().replicasNearest(context.self().getRegion(), group)) {
-      if (!silentSinceNanos.containsKey(replica)) {
+    for (String replica : replicasNearest(group)) {
+      if (!silent.contains(replica)) {
         return Optional.of(replica);
       }
     }
     return leaders.guess(group);
+  }
+
+  private List<String> replicasNearest(int group) {
+    return context.layout().replicasNearest(context.self().getRegion(), group);
   }
 }

@@ -29,6 +29,52 @@ class GroupClientTest {
   }
 
   @Test
+  void theNearestReplicaHasAnsweredNothingFor400Millis_allItsLookupsGoToTheNext() {
+    lookUp();
+    tickAfter(350);
+    lookUp();
+    tickAfter(100);
+
+    assertThat(asked).containsExactly("near", "near", "far", "far");
+  }
+
+  @Test
+  void theNearestReplicaIsWorkingThroughAQueue_itKeepsItsLookups() {
+    lookUp();
+    long first = lastId;
+    lookUp();
+    tickAfter(300);
+    answer(first);
+    tickAfter(300);
+
+    assertThat(asked).containsExactly("near", "near");
+  }
+
+  @Test
+  void theNearestReplicaStaysSilent_noFurtherLookupWaitsForItUntilItAnswersACopy() {
+    lookUp();
+    tickAfter(450);
+    answer(lastId);
+    for (int second = 0; second < 20; second++) {
+      tickAfter(1000);
+      asked.clear();
+      lookUp();
+      answer(lastId - 1);
+      assertThat(asked).containsExactly("far", "near");
+    }
+
+    answer(lastId);
+    asked.clear();
+    lookUp();
+
+    assertThat(asked).containsExactly("near");
+  }
+
+  private void answer(long question) {
+    client.answered(Answer.newBuilder().setId(question).build());
+  }
+
+  @Test
   void theNearestReplicaDeclinesOneQuestion_itStillGetsTheLookups() {
     lookUp();
     client.answered(

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * in step with their cores. A new refuge moves no object while home is well.
  */
 public final class Refuges {
-  /** By then the objects are back, and a change of leader does not hold them up. */
+  /** Only an outage that lasts is worth a new order of members. */
   private static final Duration LEAD_FOLLOWS_AFTER = Duration.ofSeconds(15);
 
   /** The nearest region leads all the shards at first, so it gets the smaller of uneven parts. */
@@ -45,7 +45,8 @@ public final class Refuges {
 
   /**
    * Elections favour the nearest member, which is best if only the leader has died, since the
-   * objects then stay at home. Once they have gone to the refuge, the lead follows them.
+   * objects then stay at home. If they go to the refuge, the shard itself hands the lead on at once.
+   * In a long outage the map says the same, so that later elections need no such hand-over.
    */
   static List<String> leadersInOrder(Group.Builder group, Workforce workforce) {
     Layout layout = workforce.layout;
