@@ -1,16 +1,16 @@
 package io.tenure.node;
 
-import io.tenure.wire.Formats;
-import java.util.stream.Stream;
 import io.tenure.cluster.Layout;
 import io.tenure.legacy.OldDamage;
 import io.tenure.store.shard.leading.GroupLocator;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.TransferOrder;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Tells a shard where other groups are, by its node's latest map. */
 public record MappedGroups(Supplier<Layout> layout) implements GroupLocator {

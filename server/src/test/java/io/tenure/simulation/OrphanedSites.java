@@ -112,7 +112,8 @@ final class OrphanedSites {
           byRegion.forEach(
               (region, all) -> {
                 all.sort(null);
-                text.append(" %s %4d %4d |".formatted(region, all.get(all.size() / 2), all.getLast()));
+                text.append(
+                    " %s %4d %4d |".formatted(region, all.get(all.size() / 2), all.getLast()));
               });
         });
     return text.toString();

@@ -19,7 +19,9 @@ class OrphanedSitesTest {
 
     Layout layout = sites.cluster.newest();
     List<Write> later =
-        sites.writes.stream().filter(it -> it.sentMillis() > 2500 && it.sentMillis() < 8000).toList();
+        sites.writes.stream()
+            .filter(it -> it.sentMillis() > 2500 && it.sentMillis() < 8000)
+            .toList();
     assertThat(sites.failures).isZero();
     assertThat(later.stream().map(Write::region).distinct()).hasSizeGreaterThan(1);
     for (Write write : later) {
@@ -37,7 +39,8 @@ class OrphanedSitesTest {
     var sites = new OrphanedSites("c", "c-host-5"::equals);
 
     assertThat(sites.cluster.newest().groups(Group.Kind.PARTITION))
-        .anyMatch(it -> sites.cluster.newest().replicasNearest("c", it.getId()).contains("c-host-5"));
+        .anyMatch(
+            it -> sites.cluster.newest().replicasNearest("c", it.getId()).contains("c-host-5"));
     assertThat(sites.failures).isZero();
     assertThat(lastOfTheOutage(sites)).isLessThan(2300);
     assertThat(sites.writes)

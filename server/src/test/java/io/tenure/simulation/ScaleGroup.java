@@ -1,10 +1,9 @@
 package io.tenure.simulation;
 
-import io.tenure.group.Log;
-import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
+import io.tenure.group.Log;
 import io.tenure.group.Machine;
 import io.tenure.kv.MemoryTable;
 import io.tenure.wire.Address;
@@ -14,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * A log on its best behaviour, whose replicas come and go as the map says. {@link SimGroup} has the
@@ -70,12 +70,7 @@ final class ScaleGroup {
       var table = new MemoryTable();
       var parts =
           new Machine.Parts(
-              group.getId(),
-              node.id(),
-              table,
-              logOf(node),
-              node.loop(),
-              network.outbox(address));
+              group.getId(), node.id(), table, logOf(node), node.loop(), network.outbox(address));
       replicas.put(node, new Replica(table, machines.create(parts)));
       node.mailboxes.put(address.mailbox(), replicas.get(node).machine());
       if (leader != null) {
@@ -139,7 +134,8 @@ final class ScaleGroup {
   }
 
   private SimNode best() {
-    return Stream.of(voters.stream().limit(1), voters.stream().filter(it -> it == standIn), voters.stream())
+    return Stream.of(
+            voters.stream().limit(1), voters.stream().filter(it -> it == standIn), voters.stream())
         .flatMap(some -> some)
         .filter(this::canLead)
         .findFirst()

@@ -1,6 +1,7 @@
 package io.tenure.cluster;
 
 import static java.util.function.Predicate.not;
+
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Leader;
@@ -246,8 +247,7 @@ public final class GroupClient {
       return nearestReplica(asked.group);
     }
     Optional<String> leader = leaders.guess(asked.group);
-    return asked.question.hasReadEvents()
-            && leader.filter(silent::contains).isPresent()
+    return asked.question.hasReadEvents() && leader.filter(silent::contains).isPresent()
         ? nearestReplica(asked.group)
         : leader;
   }

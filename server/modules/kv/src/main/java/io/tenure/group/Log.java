@@ -41,9 +41,10 @@ public interface Log {
   default void keepScrubbed(long round) {}
 
   /**
-   * Names the member that should lead whenever the first in the map's order cannot, or with an empty
-   * string leaves that to the map. A leader hands over to a newly named one without delay. Replicas
-   * that name different members would pass the lead to and fro, so go by what the log says.
+   * Names the member that should lead whenever the first in the map's order cannot, or with an
+   * empty string leaves that to the map. A leader hands over to a newly named one without delay.
+   * Replicas that name different members would pass the lead to and fro, so go by what the log
+   * says.
    */
   default void nameStandIn(String node) {}
 

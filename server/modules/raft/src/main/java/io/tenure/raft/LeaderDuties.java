@@ -1,6 +1,5 @@
 package io.tenure.raft;
 
-import java.util.function.Predicate;
 import static java.util.Comparator.comparingInt;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -336,7 +336,11 @@ final class LeaderDuties {
     Predicate<ReplicaId> isAwaited = it -> engine.proposals.standIn.isAwaited(it, nowNanos);
     peers
         .bestSuccessor(
-            betters(placement).stream().filter(voters::contains).toList(), isAwaited, engine.errands::usualNanos, engine.raft::roundTripNanos, nowNanos)
+            betters(placement).stream().filter(voters::contains).toList(),
+            isAwaited,
+            engine.errands::usualNanos,
+            engine.raft::roundTripNanos,
+            nowNanos)
         .ifPresent(
             successor -> {
               String why =

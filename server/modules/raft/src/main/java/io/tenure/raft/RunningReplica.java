@@ -1,6 +1,7 @@
 package io.tenure.raft;
 
 import static java.util.function.Predicate.not;
+
 import io.tenure.raft.core.Position;
 import io.tenure.raft.core.Voters;
 import io.tenure.raft.election.CommittedEntries;

@@ -45,8 +45,8 @@ public final class Refuges {
 
   /**
    * Elections favour the nearest member, which is best if only the leader has died, since the
-   * objects then stay at home. If they go to the refuge, the shard itself hands the lead on at once.
-   * In a long outage the map says the same, so that later elections need no such hand-over.
+   * objects then stay at home. If they go to the refuge, the shard itself hands the lead on at
+   * once. In a long outage the map says the same, so that later elections need no such hand-over.
    */
   static List<String> leadersInOrder(Group.Builder group, Workforce workforce) {
     Layout layout = workforce.layout;

@@ -51,7 +51,9 @@ final class Guesses {
             .filter(Candidates.Candidate::mayDecline)
             .map(Candidates.Candidate::host)
             .filter(
-                chosen -> context.layout().regionOf(chosen).equals(here) || (isLikely && isCutOffFrom(here)));
+                chosen ->
+                    context.layout().regionOf(chosen).equals(here)
+                        || (isLikely && isCutOffFrom(here)));
     host.ifPresent(_ -> made.increment());
     return host.map(chosen -> new Hint(shard, chosen, 0, 0));
   }

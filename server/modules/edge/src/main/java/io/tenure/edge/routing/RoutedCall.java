@@ -161,7 +161,9 @@ public abstract class RoutedCall extends PendingCall {
 
   private void guessOrAsk() {
     Optional<Hint> guess =
-        retries == lostOnTheWay && decliners.isEmpty() ? router.guesses.make(invocation) : Optional.empty();
+        retries == lostOnTheWay && decliners.isEmpty()
+            ? router.guesses.make(invocation)
+            : Optional.empty();
     if (guess.isPresent()) {
       crewShard = guess.get().shard();
       send(guess.get(), /* mayDecline= */ true);

@@ -1,11 +1,11 @@
 package io.tenure.store.shard.leading;
 
-import java.util.stream.Stream;
 import io.tenure.legacy.OldDamage;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.TransferOrder;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Where other groups are, by the cluster map. A shard needs that to move objects. */
 public interface GroupLocator {
