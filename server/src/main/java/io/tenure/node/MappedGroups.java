@@ -1,5 +1,8 @@
 package io.tenure.node;
 
+import static java.util.Comparator.comparingLong;
+import static java.util.Comparator.comparing;
+import java.util.Comparator;
 import io.tenure.cluster.Layout;
 import io.tenure.legacy.OldDamage;
 import io.tenure.store.shard.leading.GroupLocator;
@@ -47,13 +50,15 @@ public record MappedGroups(Supplier<Layout> layout) implements GroupLocator {
     Layout now = layout.get();
     Group group = now.group(shard);
     if (now.map().getFormat() < Formats.SIXTH
-        || group.getRefuge().isEmpty()
         || servingHosts.map(now::regionOf).anyMatch(group.getHome()::equals)) {
       return "";
     }
+    Comparator<String> heirsFirst =
+        comparingLong((String region) -> -now.crew(shard).heirWeightIn(region))
+            .thenComparing(now.lineOfSuccession(group));
     return group.getMembersList().stream()
-        .filter(member -> now.regionOf(member).equals(group.getRefuge()))
-        .findFirst()
+        .filter(member -> now.isServing(member) && !now.regionOf(member).equals(group.getHome()))
+        .min(comparing(now::regionOf, heirsFirst))
         .orElse("");
   }
 

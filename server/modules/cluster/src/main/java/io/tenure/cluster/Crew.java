@@ -127,6 +127,14 @@ public final class Crew {
     return position == 0 ? null : ring.get(position - 1);
   }
 
+  /** The part of a lost home's objects that the map's weights send there. 0 if it has none. */
+  public long heirWeightIn(String region) {
+    return standbys.stream()
+        .filter(hand -> hand.region.equals(region))
+        .mapToLong(Hand::heirWeight)
+        .sum();
+  }
+
   /** Whether the host is among the first in line. */
   public boolean isAtFront(String host) {
     return ringOf(host) == 0;
