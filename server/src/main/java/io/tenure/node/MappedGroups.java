@@ -1,8 +1,8 @@
 package io.tenure.node;
 
-import static java.util.Comparator.comparingLong;
 import static java.util.Comparator.comparing;
-import java.util.Comparator;
+import static java.util.Comparator.comparingLong;
+
 import io.tenure.cluster.Layout;
 import io.tenure.legacy.OldDamage;
 import io.tenure.store.shard.leading.GroupLocator;
@@ -10,6 +10,7 @@ import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.TransferOrder;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;

@@ -138,7 +138,7 @@ class SimulationTest {
     long first = SimCluster.FIRST_SEED_WITH_SITES;
     long count = Long.getLong("seeds", 3000) / 6;
     LongStream lasting =
-        LongStream.range(first + count, first + count * 2)
+        LongStream.range(first + count, first + count * 3)
             .filter(seed -> Weather.draw(new World(seed)).hasLastingFaults());
     assertTakes(
         List.of(

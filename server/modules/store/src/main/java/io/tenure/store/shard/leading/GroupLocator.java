@@ -61,8 +61,8 @@ public interface GroupLocator {
   }
 
   /**
-   * The member beside the hosts that take most of a shard's objects, if these are all that still serve it.
-   * It is empty while any of those is at home.
+   * The member beside the hosts that take most of a shard's objects, if these are all that still
+   * serve it. It is empty while any of those is at home.
    */
   default String standInOf(int shard, Stream<String> servingHosts) {
     return "";
