@@ -1,7 +1,7 @@
 package io.tenure.node;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.tenure.host.lease.Starvation;
+import io.tenure.host.lease.Respite;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.Executor;
@@ -11,8 +11,9 @@ import java.util.function.Consumer;
  * Finds out whether this process can have a core, by using one. A thread reads the clock without
  * pause, so each gap in its readings is time that a quota, a hypervisor or another process took.
  */
-final class CoreProbe implements Starvation.Probe {
+final class CoreProbe implements Respite.Probe {
   private static final long LENGTH_NANOS = Duration.ofMillis(400).toNanos();
+  private static final long LEAST_ABSENCE_NANOS = Duration.ofMillis(1).toNanos() / 2;
 
   private final Executor loop;
 
@@ -21,37 +22,35 @@ final class CoreProbe implements Starvation.Probe {
   }
 
   @Override
-  public void run(Consumer<Boolean> isStarved) {
+  public void run(Consumer<Respite.Reading> then) {
     Thread.ofPlatform()
         .name("core-probe")
         .daemon()
         .start(
             () -> {
-              boolean verdict = spin();
-              loop.execute(() -> isStarved.accept(verdict));
+              Respite.Reading reading = spin();
+              loop.execute(() -> then.accept(reading));
             });
   }
 
-  private static boolean spin() {
+  private static Respite.Reading spin() {
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     long usedBeforeNanos = system.getProcessCpuTime();
     long begunNanos = System.nanoTime();
     long lastNanos = begunNanos;
     long absentNanos = 0;
-    // Once it has run for a third of the time, it cannot fail any more.
+    // Once it has run for half of the time, it cannot fail any more.
     while (lastNanos - begunNanos < LENGTH_NANOS
-        && lastNanos - begunNanos - absentNanos < LENGTH_NANOS / 3) {
+        && lastNanos - begunNanos - absentNanos < LENGTH_NANOS / 2) {
       long gapNanos = System.nanoTime() - lastNanos;
-      absentNanos += gapNanos > Starvation.LONG_WAIT_NANOS ? gapNanos : 0;
+      absentNanos += gapNanos > LEAST_ABSENCE_NANOS ? gapNanos : 0;
       lastNanos += gapNanos;
     }
-    long usedNanos = system.getProcessCpuTime() - usedBeforeNanos;
-    return showsStarvation(
-        lastNanos - begunNanos, absentNanos, usedNanos / system.getAvailableProcessors());
-  }
-
-  /** If the process has used much of its cores, then its own threads kept the probe waiting. */
-  static boolean showsStarvation(long passedNanos, long absentNanos, long usedNanosPerCore) {
-    return absentNanos > passedNanos * 2 / 3 && usedNanosPerCore < passedNanos / 4;
+    double usedNanos = (double) (system.getProcessCpuTime() - usedBeforeNanos);
+    long passedNanos = lastNanos - begunNanos;
+    return new Respite.Reading(
+        (double) absentNanos / passedNanos,
+        usedNanos / passedNanos,
+        system.getAvailableProcessors());
   }
 }

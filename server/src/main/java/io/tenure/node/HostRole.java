@@ -16,8 +16,9 @@ import io.tenure.gateway.GatewayIntake;
 import io.tenure.host.Host;
 import io.tenure.host.HostDispatcher;
 import io.tenure.host.ResultRouter;
+import io.tenure.host.lease.Lateness;
+import io.tenure.host.lease.Respite;
 import io.tenure.host.lease.ReturningLoad;
-import io.tenure.host.lease.Starvation;
 import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.loop.Loop;
@@ -43,6 +44,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +57,9 @@ final class HostRole {
   /** About a fiftieth of the heap, once objects have called so many others. */
   private static final long HINTS = Math.min(1_200_000, Runtime.getRuntime().maxMemory() / 3300);
 
+  private static final String TOO_LATE =
+      "this host cannot keep up, so it leaves its objects to other hosts";
+
   private record Running(Host host, HostLoop loop, Mailbox mailbox) {}
 
   private final LoadedCode code;
@@ -64,7 +70,8 @@ final class HostRole {
   /** It runs on the first loop, and serves all of them. */
   private CodeFollower follower;
 
-  private volatile Starvation.State starvation = Starvation.State.WELL;
+  private volatile Optional<ReturningLoad> returningLoad = Optional.empty();
+  private volatile boolean standsAside;
 
   HostRole(
       NodeOptions options,
@@ -168,43 +175,68 @@ final class HostRole {
     return running.stream().map(Running::loop).toList();
   }
 
-  void watchReturningLoad(ReturningLoad load) {
-    running.forEach(it -> it.loop().execute(() -> it.host().watchReturningLoad(load::isUnderWay)));
+  void watchReturningLoad(Wiring wiring, Loop loop, BooleanSupplier isCatchingUp) {
+    BooleanSupplier keepsUp = () -> running.stream().allMatch(it -> it.host().wantsObjects());
+    returningLoad =
+        Optional.of(
+            wiring.start(
+                Address.returningLoad(wiring.self.getId()),
+                loop,
+                context -> new ReturningLoad(context, isCatchingUp, keepsUp)));
+    onEachLoop(host -> host.watchReturningLoad(this::isLoadReturning));
   }
 
   void watchWarmUp(BooleanSupplier isCold) {
-    running.forEach(it -> it.loop().execute(() -> it.host().watchWarmUp(isCold)));
+    onEachLoop(host -> host.watchWarmUp(isCold));
   }
 
   /** This is no obstacle: the node goes on serving, and all nodes may be impaired at once. */
   Optional<String> impairment() {
-    return repair
-        .impairment()
-        .or(
-            () ->
-                switch (starvation) {
-                  case WELL -> Optional.empty();
-                  case STARVED -> Optional.of("this host gets almost no CPU");
-                  case STANDING_ASIDE ->
-                      Optional.of(
-                          "this host gets almost no CPU, so it leaves its objects to other hosts");
-                });
+    return repair.impairment().or(() -> standsAside ? Optional.of(TOO_LATE) : Optional.empty());
+  }
+
+  /** Why other hosts carry this one's load, and so must not be stopped, if they do. */
+  Optional<String> reliance() {
+    if (standsAside) {
+      return Optional.of(TOO_LATE);
+    }
+    return isLoadReturning()
+        ? Optional.of("other hosts are still handing this node's objects back")
+        : Optional.empty();
+  }
+
+  private boolean isLoadReturning() {
+    return returningLoad.filter(ReturningLoad::isUnderWay).isPresent();
   }
 
   /**
    * The loop must run no object code, whose slowness says nothing about the machine. It may share a
    * thread with such code, since slow code soon leaves that thread, and a probe has the last word.
    */
-  void watchForStarvation(Wiring wiring, Loop loop) {
+  void watchLateness(Wiring wiring, Loop loop, IntSupplier roomPercent) {
     wiring.start(
-        Address.starvation(wiring.self.getId()),
+        Address.respite(wiring.self.getId()),
         loop,
-        context -> new Starvation(context, new CoreProbe(loop), this::starvationChanged));
+        context -> {
+          var lateness = new Lateness(context, this::longestWaitNanos);
+          onEachLoop(host -> host.watchProcess(lateness::usualNanos, roomPercent));
+          return new Respite(
+              context, lateness, new CoreProbe(loop), this::isLoadReturning, this::setRespite);
+        });
   }
 
-  private void starvationChanged(Starvation.State state) {
-    starvation = state;
-    running.forEach(it -> it.loop().execute(() -> it.host().setStarvation(state)));
+  private long longestWaitNanos() {
+    return running.stream().mapToLong(it -> it.host().waitNanos()).max().orElse(0);
+  }
+
+  private void setRespite(boolean standsAside) {
+    this.standsAside = standsAside;
+    // A late loop may have seconds of calls waiting, all of which this sends elsewhere.
+    running.forEach(it -> it.loop().executeFirst(() -> it.host().setRespite(standsAside)));
+  }
+
+  private void onEachLoop(Consumer<Host> action) {
+    running.forEach(it -> it.loop().execute(() -> action.accept(it.host())));
   }
 
   /** Begins to give up every object. The result says whether that is done. */

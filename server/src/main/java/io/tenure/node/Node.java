@@ -21,7 +21,6 @@ import io.tenure.edge.http.HttpServer;
 import io.tenure.edge.http.NodeControls;
 import io.tenure.edge.http.OriginPolicy;
 import io.tenure.edge.yjs.YjsProtocol;
-import io.tenure.host.lease.ReturningLoad;
 import io.tenure.net.NettyLoop;
 import io.tenure.net.Sockets;
 import io.tenure.net.Transport;
@@ -33,7 +32,6 @@ import io.tenure.telemetry.JsonLogs;
 import io.tenure.telemetry.MetricCatalog;
 import io.tenure.telemetry.TraceExport;
 import io.tenure.telemetry.Tracing;
-import io.tenure.wire.Address;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
 import io.tenure.yjs.YjsType;
@@ -74,6 +72,7 @@ final class Node implements NodeControls {
   private final SocketLoops sockets;
   private final Optional<TraceExport> traceExport;
   private final Wiring wiring;
+  private final VitalsMeter vitals;
   private final Membership membership;
   private volatile Optional<EdgeRole> edge = Optional.empty();
   private volatile Optional<HostRole> host = Optional.empty();
@@ -82,7 +81,6 @@ final class Node implements NodeControls {
   private volatile Optional<BackupRelay> backupRelay = Optional.empty();
   private volatile Optional<DeployRelay> deployRelay = Optional.empty();
   private volatile Optional<FoundingControls> founding = Optional.empty();
-  private volatile Optional<ReturningLoad> returningLoad = Optional.empty();
   private volatile boolean isStopping;
 
   /** Null until somebody asks for it. */
@@ -129,24 +127,26 @@ final class Node implements NodeControls {
     var registry = new Registry(security.deployTrust, () -> wiring.layout().map().getCluster());
     var yjs = new YjsType();
     code = application.map(own -> new LoadedCode(own, folder.code(), reloader, registry, yjs));
+    vitals =
+        new VitalsMeter(
+            options.cores,
+            meters,
+            security::troubles,
+            new TrafficMeter(
+                meters,
+                () -> host.map(HostRole::hottestObjects).orElse(List.of()),
+                () -> host.stream().flatMap(HostRole::costliestObjects),
+                () -> replicas.stream().flatMap(roles -> roles.shares.largestObjects())),
+            () -> Stream.concat(troubles().stream(), impairment().stream()).toList(),
+            () -> code.map(LoadedCode::description).orElse(""),
+            () -> lastWords.map(LastWords::holds).orElse(List.of()));
     membership =
         new Membership(
             wiring,
             folder,
             options.clusterId(),
             new Seeds(options.seeds, transport, links),
-            new VitalsMeter(
-                options.cores,
-                meters,
-                security::troubles,
-                new TrafficMeter(
-                    meters,
-                    () -> host.map(HostRole::hottestObjects).orElse(List.of()),
-                    () -> host.stream().flatMap(HostRole::costliestObjects),
-                    () -> replicas.stream().flatMap(roles -> roles.shares.largestObjects())),
-                () -> Stream.concat(troubles().stream(), impairment().stream()).toList(),
-                () -> code.map(LoadedCode::description).orElse(""),
-                () -> lastWords.map(LastWords::holds).orElse(List.of())));
+            vitals);
   }
 
   /** The result comes only if the cluster refuses this node, and is the reason. */
@@ -192,16 +192,10 @@ final class Node implements NodeControls {
     NettyLoop.of(sockets.links).every(WARMING_INTERVAL, wiring::warmStandbyLinks);
     NettyLoop.of(sockets.links).every(CATCH_UP_INTERVAL, this::watchCatchUp);
     host.ifPresent(role -> role.watchWarmUp(warmUp::isCold));
-    host.ifPresent(role -> role.watchForStarvation(wiring, NettyLoop.of(sockets.links)));
-    if (host.isPresent() && options.warmsUp) {
-      Address address = Address.returningLoad(options.id);
-      ReturningLoad load =
-          wiring.start(
-              address,
-              NettyLoop.of(sockets.links),
-              context -> new ReturningLoad(context, this::areReplicasStarting));
-      host.get().watchReturningLoad(load);
-      returningLoad = Optional.of(load);
+    NettyLoop links = NettyLoop.of(sockets.links);
+    host.ifPresent(role -> role.watchLateness(wiring, links, vitals::roomPercent));
+    if (options.warmsUp) {
+      host.ifPresent(role -> role.watchReturningLoad(wiring, links, this::areReplicasStarting));
     }
     warmUp.start(
         () -> areReplicasStarting() && !WarmUp.hasCoresToSpare(), this::callsSoFar, servingLoops());
@@ -233,9 +227,7 @@ final class Node implements NodeControls {
   @Override
   public List<String> obstacles() {
     List<String> obstacles = isDraining() ? List.of(DRAINING) : troubles();
-    return obstacles.isEmpty() && returningLoad.filter(ReturningLoad::isUnderWay).isPresent()
-        ? List.of("other hosts are still handing this node's objects back")
-        : obstacles;
+    return obstacles.isEmpty() ? host.flatMap(HostRole::reliance).stream().toList() : obstacles;
   }
 
   @Override

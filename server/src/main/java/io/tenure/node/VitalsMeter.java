@@ -33,7 +33,7 @@ final class VitalsMeter {
   private final Supplier<List<String>> unusableFiles;
   private final Supplier<String> application;
   private final Supplier<List<Hold>> holds;
-  private Vitals latest = Vitals.newBuilder().setObstacle("it is starting").build();
+  private volatile Vitals latest = Vitals.newBuilder().setObstacle("it is starting").build();
   private long sampledNanos = System.nanoTime();
   private long cpuNanos = system.getProcessCpuTime();
   private double calls;
@@ -68,6 +68,11 @@ final class VitalsMeter {
     return latest;
   }
 
+  /** As of the last sample. Any thread may ask. */
+  int roomPercent() {
+    return latest.getRoomPercent();
+  }
+
   private int lastingDetours() {
     int detours = (int) meters.get("tenure.net.detours").gauge().value();
     withoutDetourNanos = detours == 0 ? sampledNanos : withoutDetourNanos;
@@ -85,8 +90,6 @@ final class VitalsMeter {
     double callsBefore = calls;
     cpuNanos = system.getProcessCpuTime();
     calls = meters.find("tenure.edge.calls").counters().stream().mapToDouble(Counter::count).sum();
-    double objects =
-        meters.find("tenure.host.activations").gauges().stream().mapToDouble(Gauge::value).sum();
     String obstacle = obstacles.get().stream().findFirst().orElse("");
     int cpuPercent = (int) (100 * (cpuNanos - cpuBeforeNanos) / passedNanos);
     return Vitals.newBuilder()
@@ -94,16 +97,21 @@ final class VitalsMeter {
         .setRoomPercent(roomPercent(cpuPercent))
         .setIsBehind(
             meters.find("tenure.host.behind").gauges().stream().anyMatch(it -> it.value() > 0))
+        .setPausedMicros((int) (1e6 * sumOf("tenure.host.paused.seconds")))
         .setServedPerSecond(traffic.servedPerSecond(passedNanos))
         .setCallsPerSecond((int) ((calls - callsBefore) * 1e9 / passedNanos))
         .setApplication(application.get())
         .setTraffic(traffic.sample(passedNanos))
-        .setObjects((int) objects)
+        .setObjects((int) sumOf("tenure.host.activations"))
         .setDetours(lastingDetours())
         .setObstacle(shortened(obstacle))
         .addAllHolds(holds.get())
         .addAllUnusableFiles(unusableFiles.get().stream().map(VitalsMeter::shortened).toList())
         .build();
+  }
+
+  private double sumOf(String gauges) {
+    return meters.find(gauges).gauges().stream().mapToDouble(Gauge::value).sum();
   }
 
   private static String shortened(String reason) {

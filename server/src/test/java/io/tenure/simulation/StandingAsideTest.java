@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.host.Host;
 import io.tenure.host.HostDispatcher;
-import io.tenure.host.lease.Starvation;
 import io.tenure.wire.Address;
 import java.time.Duration;
 import java.util.HashSet;
@@ -67,11 +66,11 @@ class StandingAsideTest {
       clients.call(clients.write("tape/usual" + i, "", 0, false), cluster.edges.getFirst());
     }
     world.runFor(10);
-    loopsOf(first).forEach(host -> host.setStarvation(Starvation.State.STANDING_ASIDE));
+    loopsOf(first).forEach(host -> host.setRespite(true));
     hostsThatServe("usual");
     assertThat(hostsThatServe("usual")).doesNotContain(first);
 
-    loopsOf(first).forEach(host -> host.setStarvation(Starvation.State.WELL));
+    loopsOf(first).forEach(host -> host.setRespite(false));
     assertThat(hostsThatServe("usual")).contains(first);
     assertThat(clients.attempts).allMatch(Attempt::succeeded);
   }

@@ -20,7 +20,7 @@ public record Address(String node, int mailbox, String gateway) {
   private static final int BACKUP_RELAY = 12;
   private static final int RETURNING_LOAD = 13;
   private static final int DEATH_NEWS = 14;
-  private static final int STARVATION = 15;
+  private static final int RESPITE = 15;
   private static final int FIRST_EDGE_LANE = 16;
   private static final int FIRST_HOST_LANE = 512;
   private static final int FIRST_GROUP = 1024;
@@ -74,8 +74,8 @@ public record Address(String node, int mailbox, String gateway) {
   }
 
   /** The part of a host that asks others whether they could take its objects. */
-  public static Address starvation(String node) {
-    return new Address(node, STARVATION);
+  public static Address respite(String node) {
+    return new Address(node, RESPITE);
   }
 
   /** The part of a new host that asks others whether they still serve its objects. */

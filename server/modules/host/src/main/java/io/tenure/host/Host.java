@@ -7,8 +7,8 @@ import io.tenure.cluster.GroupClient;
 import io.tenure.cluster.Layout;
 import io.tenure.host.code.CodeSource;
 import io.tenure.host.lease.IdleRelease;
+import io.tenure.host.lease.Respite;
 import io.tenure.host.lease.ReturningLoad;
-import io.tenure.host.lease.Starvation;
 import io.tenure.host.object.Activation;
 import io.tenure.host.object.CallCheck;
 import io.tenure.host.object.DeploymentFence;
@@ -51,6 +51,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * The host role. Renewals are sent from the same loop that serves calls, so a host whose loop is
@@ -80,6 +81,8 @@ public final class Host implements Receiver {
   private final Map<Integer, ShardClient> residences = new TreeMap<>();
 
   private long mapVersion;
+  private LongSupplier latenessNanos = () -> 0;
+  private IntSupplier roomPercent = () -> 0;
 
   /** Until it has its tenancies it answers no ping, so edges go on choosing its stand-ins. */
   private boolean isStarting = true;
@@ -90,6 +93,9 @@ public final class Host implements Receiver {
   private volatile Map<Integer, Integer> traffic = Map.of();
   private volatile int activationCount;
   private volatile boolean hasLeft;
+  private volatile boolean wantsObjects;
+  private volatile long waitNanos;
+  private volatile long tickedNanos;
   private volatile Optional<String> obstacle = Optional.of("no shard has been given to this host");
 
   /** A host whose objects' messages and calls go nowhere. */
@@ -122,6 +128,7 @@ public final class Host implements Receiver {
       CallRouter router,
       EffectThreads effectThreads) {
     this.context = context;
+    this.tickedNanos = context.nanoTime();
     var asker = new GroupClient(context);
     var fence = new DeploymentFence(context, asker, code, residences::get);
 
@@ -215,20 +222,37 @@ public final class Host implements Receiver {
     }
   }
 
-  /** To be called on the host's loop, with each change. */
-  public void setStarvation(Starvation.State state) {
-    shared.claimPolicy().setStarvation(state);
-    if (state == Starvation.State.STANDING_ASIDE) {
+  /** See {@link Respite}. To be called on the host's loop, with each change. */
+  public void setRespite(boolean standsAside) {
+    shared.claimPolicy().setRespite(standsAside);
+    if (standsAside) {
       residences.values().forEach(ShardClient::abandonObjects);
     }
   }
 
+  /** Its answers to pings say these things of the whole process. Call it on the host's loop. */
+  public void watchProcess(LongSupplier latenessNanos, IntSupplier roomPercent) {
+    this.latenessNanos = latenessNanos;
+    this.roomPercent = roomPercent;
+  }
+
+  /** How long a call waits for this loop and for its turn to be run. Any thread may ask. */
+  public long waitNanos() {
+    return Math.max(waitNanos, context.nanoTime() - tickedNanos - TICK.toNanos());
+  }
+
+  /** Whether others may hand it further objects. Any thread may ask. */
+  public boolean wantsObjects() {
+    return wantsObjects;
+  }
+
   private Ping answerToPing() {
-    boolean isUnfit =
-        shared.claimPolicy().declines()
-            || shared.claimPolicy().starvation() != Starvation.State.WELL
-            || admission.isStopping();
-    Ping.Builder answer = Ping.newBuilder().setIsUnfit(isUnfit).setIsFull(shared.isFull());
+    Ping.Builder answer =
+        Ping.newBuilder()
+            .setIsUnfit(shared.claimPolicy().declines() || admission.isStopping())
+            .setIsFull(shared.isFull())
+            .setLateMillis((int) Duration.ofNanos(latenessNanos.getAsLong()).toMillis())
+            .setRoomPercent(roomPercent.getAsInt());
     residences.forEach(
         (shard, it) -> {
           if (it.mayHaveStrays()
@@ -421,6 +445,9 @@ public final class Host implements Receiver {
     residences.values().forEach(ShardClient::tick);
     shared.memory().tick(residences.values().stream().mapToLong(ShardClient::recentKeyBytes).sum());
     admission.tick(residences);
+    tickedNanos = context.nanoTime();
+    waitNanos = admission.waitNanos() + shared.lateTurns().waitNanos(tickedNanos);
+    wantsObjects = shared.wantsObjects();
     activationCount = residences.values().stream().mapToInt(ShardClient::activationCount).sum();
     hasLeft = admission.isStopping() && residences.values().stream().allMatch(ShardClient::hasLeft);
     if (!residences.isEmpty()) {

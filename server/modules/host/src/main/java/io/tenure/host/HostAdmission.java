@@ -48,6 +48,9 @@ final class HostAdmission {
   /** Calls that wait longer for a cold loop would have no time left for their turns. */
   private static final long LONGEST_COLD_DELAY_NANOS = MILLISECONDS.toNanos(7000);
 
+  /** A call that an edge holds back or refuses comes again after about so long. */
+  private static final long HELD_BACK_NANOS = MILLISECONDS.toNanos(1000);
+
   static final String TOO_MANY_CALLS = "the object's host has too many calls waiting";
 
   private record ClockId(String node, int id) {}
@@ -120,6 +123,12 @@ final class HostAdmission {
     boolean willSpeedUp = turns.isCold() && worstDelayNanos < LONGEST_COLD_DELAY_NANOS;
     int calls = mailboxLength.getAsInt() + limiter.calls();
     overload.observe(calls, worstDelayNanos, willSpeedUp, nowNanos);
+  }
+
+  /** How long a call waits to be taken. The queue of an overloaded loop stands at the edges. */
+  long waitNanos() {
+    boolean isHeldBack = overload.isOverloaded() && lagNanos == worstDelayNanos;
+    return Math.max(lagNanos, isHeldBack ? HELD_BACK_NANOS : 0);
   }
 
   private int pressureOn(Call call) {

@@ -104,12 +104,15 @@ final class Slots {
     int leastCores = hosts.stream().mapToInt(host -> host.cores).min().orElseThrow();
     int allCores = hosts.stream().mapToInt(host -> host.cores).sum();
     double perCore = (double) LEAST_PER_HOST / leastCores;
+    // Those who were to take the others' objects may have gone since.
+    boolean honoursParts =
+        hosts.stream().mapToDouble(it -> it.cores * it.part).sum() >= allCores / 4.0;
     while (perCore * allCores < LEAST_PER_SHARD * shards.size()) {
       perCore *= 2;
     }
     int all = 0;
     for (Host host : hosts) {
-      int slots = (int) Math.round(perCore * host.cores * host.part);
+      int slots = (int) Math.round(perCore * host.cores * (honoursParts ? host.part : 1));
       all += slots;
       host.free += slots;
       while (host.free < 0) {

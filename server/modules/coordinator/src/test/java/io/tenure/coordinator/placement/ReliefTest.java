@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -158,6 +159,99 @@ class ReliefTest {
     pass(600);
 
     assertThat(relief.partOf("a3")).isEqualTo(0.5);
+  }
+
+  @Test
+  void hostKeepsUpButIsPausedOften_itsObjectsGoWithinTenSeconds_andReturnOnceItIsWell() {
+    isPaused("a3", 6000);
+    pass(10);
+    assertThat(percentOf("a3")).isZero();
+
+    isPaused("a3", 0);
+    pass(10);
+
+    assertThat(percentOf("a3")).isBetween(17L, 23L);
+  }
+
+  @Test
+  void pausedHostsNeighboursHaveLittleRoom_theyGetOnlyWhatFits() {
+    reports.values().forEach(it -> it.getVitalsBuilder().setCpuPercent(200).setRoomPercent(50));
+    isPaused("a3", 6000);
+
+    pass(60);
+
+    assertThat(relief.partOf("a3")).isEqualTo(0.5);
+  }
+
+  @Test
+  void allHostsArePausedAlike_orOneOnlyNowAndThen_nothingMoves() {
+    ClusterMap before = map.build();
+    var random = new SplittableRandom(1);
+    for (int second = 0; second < 600; second++) {
+      boolean isEven = second < 300;
+      HOSTS.forEach(host -> isPaused(host, random.nextInt(isEven ? 20_000 : 1500)));
+      if (!isEven && second % 30 < 5) {
+        isPaused("a3", 300_000);
+      }
+      pass(1);
+      assertThat(map.build()).isEqualTo(before);
+    }
+  }
+
+  @Test
+  void hostIsPausedByItsOwnWork_theWorkIsNotPassedOn() {
+    ClusterMap before = map.build();
+    isPaused("a2", 20_000);
+    reports.get("a2").getVitalsBuilder().setCpuPercent(380);
+    isPaused("a3", 20_000);
+    reports.get("a3").getVitalsBuilder().setServedPerSecond(60_000);
+
+    pass(60);
+
+    assertThat(map.build()).isEqualTo(before);
+  }
+
+  @Test
+  void pausedHostLeadsAShard_itKeepsItsObjectsUnlessThePausesAreLong() {
+    map.getGroupsBuilder(0).addMembers("a3");
+    isPaused("a3", 6000);
+    pass(60);
+    assertThat(relief.partOf("a3")).isOne();
+
+    isPaused("a3", 20_000);
+    pass(10);
+
+    assertThat(relief.partOf("a3")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 15, 30, 45})
+  void pausesWanderFromHostToHost_movesSoonStop(int seconds) {
+    int moves = 0;
+    for (int spell = 0; spell < 800 / seconds; spell++) {
+      String host = HOSTS.get(spell % HOSTS.size());
+      isPaused(host, 6000);
+      pass(seconds);
+      moves += relief.partOf(host) < 1 ? 1 : 0;
+      isPaused(host, 0);
+    }
+
+    assertThat(moves).isLessThanOrEqualTo(4);
+  }
+
+  @Test
+  void pausedHostsNeighboursAreGone_itGetsEverything() {
+    isPaused("a3", 6000);
+    pass(10);
+
+    reports.keySet().retainAll(Set.of("a3"));
+    pass(90);
+
+    assertThat(percentOf("a3")).isEqualTo(100);
+  }
+
+  private void isPaused(String host, int micros) {
+    reports.get(host).getVitalsBuilder().setPausedMicros(micros);
   }
 
   private void keepsUp(String host) {

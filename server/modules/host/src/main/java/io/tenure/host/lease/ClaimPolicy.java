@@ -17,7 +17,7 @@ public final class ClaimPolicy {
   private BooleanSupplier nodeIsCold = () -> false;
   private BooleanSupplier loadIsReturning = () -> false;
   private boolean isImpaired;
-  private Starvation.State starvation = Starvation.State.WELL;
+  private boolean hasRespite;
 
   private boolean awaitsHomeLeaders;
 
@@ -33,17 +33,16 @@ public final class ClaimPolicy {
   }
 
   public boolean declines() {
-    return isImpaired
-        || starvation == Starvation.State.STANDING_ASIDE
-        || nodeIsCatchingUp.getAsBoolean();
+    return isImpaired || hasRespite || nodeIsCatchingUp.getAsBoolean();
   }
 
-  public Starvation.State starvation() {
-    return starvation;
+  /** Whether it is so late that it leaves its objects to others. See {@link Respite}. */
+  public boolean hasRespite() {
+    return hasRespite;
   }
 
-  public void setStarvation(Starvation.State starvation) {
-    this.starvation = starvation;
+  public void setRespite(boolean hasRespite) {
+    this.hasRespite = hasRespite;
   }
 
   public void watchNode(BooleanSupplier isCatchingUp) {

@@ -20,6 +20,8 @@ public final class LateTurns {
   private long windowBeganNanos;
   private int turns;
   private int lateTurns;
+  private long allWaitsNanos;
+  private long meanWaitNanos;
   private volatile long manyUntilNanos;
 
   public LateTurns(long nowNanos) {
@@ -30,15 +32,23 @@ public final class LateTurns {
   /** Takes how long a turn has waited to be run, once nothing else was in its way. */
   public void turnEnded(long waitedNanos, long nowNanos) {
     turns++;
+    allWaitsNanos += waitedNanos;
     lateTurns += waitedNanos > TOLERATED_NANOS ? 1 : 0;
     if (nowNanos - windowBeganNanos >= WINDOW_NANOS) {
       if (lateTurns * TURNS_FOR_A_LATE_ONE >= turns) {
         manyUntilNanos = nowNanos + 2 * WINDOW_NANOS;
       }
+      meanWaitNanos = allWaitsNanos / turns;
+      allWaitsNanos = 0;
       windowBeganNanos = nowNanos;
       turns = 0;
       lateTurns = 0;
     }
+  }
+
+  /** How long a turn has lately waited on average, or 0 if few were late. */
+  public long waitNanos(long nowNanos) {
+    return areMany(nowNanos) ? meanWaitNanos : 0;
   }
 
   /** Any thread may ask. */

@@ -15,7 +15,8 @@ import java.util.function.BooleanSupplier;
  *
  * <p>They hand it back only as fast as this host keeps up, and that is also what gets its code
  * compiled. If one of them were stopped meanwhile, this host would get its own load and that one's,
- * all at once and on cold code. So a rolling restart has to wait. See journal/rolling-restarts.md.
+ * all at once and on cold code. So a rolling restart has to wait, for as long as that takes. See
+ * journal/rolling-restarts.md.
  */
 public final class ReturningLoad implements Receiver {
   /** With SQL and TypeScript, a cold host on full cores served only twice as many at first. */
@@ -30,15 +31,20 @@ public final class ReturningLoad implements Receiver {
   /** A node that is starting on full cores loses its links for seconds. */
   private static final long WORD_LASTS_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /** A host that is too small for its load never gets all of it back. */
-  private static final long LONGEST_NANOS = Duration.ofSeconds(50).toNanos();
+  /**
+   * A host that has kept up for so long on end has been offered its whole load. What is still
+   * elsewhere stays for other reasons, as when some edge cannot reach this host.
+   */
+  private static final long PROOF_NANOS = Duration.ofSeconds(20).toNanos();
 
   /** A host learns how many calls a shard has only every few seconds. */
   private static final long SHORTEST_NANOS = Duration.ofSeconds(8).toNanos();
 
   private final Context context;
   private final BooleanSupplier isCatchingUp;
+  private final BooleanSupplier keepsUp;
   private long startedNanos;
+  private long behindNanos;
 
   /** The hosts whose last answer named one of this host's shards, and when that came. */
   private final Map<String, Long> standIns = new HashMap<>();
@@ -47,10 +53,12 @@ public final class ReturningLoad implements Receiver {
   private volatile boolean isUnderWay;
 
   /** Nothing is handed back while the node is catching up, so that time does not count. */
-  public ReturningLoad(Context context, BooleanSupplier isCatchingUp) {
+  public ReturningLoad(Context context, BooleanSupplier isCatchingUp, BooleanSupplier keepsUp) {
     this.context = context;
     this.isCatchingUp = isCatchingUp;
+    this.keepsUp = keepsUp;
     startedNanos = context.nanoTime();
+    behindNanos = startedNanos;
     context.loop().after(TICK_NANOS, this::tick);
   }
 
@@ -88,9 +96,10 @@ public final class ReturningLoad implements Receiver {
   private void tick() {
     long nowNanos = context.nanoTime();
     startedNanos = isCatchingUp.getAsBoolean() ? nowNanos : startedNanos;
+    behindNanos = keepsUp.getAsBoolean() && !isCatchingUp.getAsBoolean() ? behindNanos : nowNanos;
     long ageNanos = nowNanos - startedNanos;
     standIns.values().removeIf(nanos -> nowNanos - nanos >= WORD_LASTS_NANOS);
-    isUnderWay = !standIns.isEmpty() && ageNanos < LONGEST_NANOS;
+    isUnderWay = !standIns.isEmpty() && nowNanos - behindNanos < PROOF_NANOS;
     isOver = !isUnderWay && ageNanos >= SHORTEST_NANOS;
     if (!isOver) {
       CrewMates.pingSome(context, HOSTS_ASKED_PER_TICK);

@@ -125,6 +125,14 @@ public record HostContext(
     return isFull() || lateTurns.areMany(context.nanoTime());
   }
 
+  /** Whether others may hand it further objects. */
+  public boolean wantsObjects() {
+    return !isFull()
+        && !turnDelays.areLong(context.nanoTime())
+        && !claimPolicy.isCold()
+        && !claimPolicy.declines();
+  }
+
   /** It is so far behind with its calls that more objects would be worse off here. */
   public boolean isFull() {
     return overload.isStanding() || overload.isOverloaded();

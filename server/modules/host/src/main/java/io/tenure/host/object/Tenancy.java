@@ -99,11 +99,7 @@ public final class Tenancy implements TenancyView {
     this.recentKeys = new RecentKeys(salt);
     this.clock = new TenancyClock(terms.getLengthMillis(), shared.context().loop());
     BooleanSupplier wantsNoMoreObjects =
-        () ->
-            shared.isFull()
-                || shared.turnDelays().areLong(nanoTime())
-                || shared.claimPolicy().isCold()
-                || declinesClaims.getAsBoolean();
+        () -> !shared.wantsObjects() || declinesClaims.getAsBoolean();
     this.stream =
         new CommitStream(shared.context(), shared.asker().leaders(), shard, id, wantsNoMoreObjects);
     stream.dateBy(shared.messaging().time::latest);

@@ -4,7 +4,6 @@ import io.tenure.cluster.Crew;
 import io.tenure.cluster.Layout;
 import io.tenure.host.lease.ClaimPolicy;
 import io.tenure.host.lease.ClaimQueue;
-import io.tenure.host.lease.Starvation;
 import io.tenure.host.object.Activation;
 import io.tenure.host.object.Activations;
 import io.tenure.host.object.DeploymentFence;
@@ -171,8 +170,7 @@ public final class ShardClient implements DeploymentFence.ShardView {
 
   /** Any other host would do better, even one that declines too. */
   public boolean isLate() {
-    return lateRenewals.arePersistent()
-        || shared.claimPolicy().starvation() == Starvation.State.STANDING_ASIDE;
+    return lateRenewals.arePersistent() || shared.claimPolicy().hasRespite();
   }
 
   private boolean isHomeLedFromAfar() {

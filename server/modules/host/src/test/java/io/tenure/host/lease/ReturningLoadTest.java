@@ -20,11 +20,13 @@ class ReturningLoadTest {
   private static final int OTHERS_SHARD = 3;
 
   private final ManualLoop loop = new ManualLoop();
-  private final ReturningLoad load = new ReturningLoad(context(), () -> this.isCatchingUp);
+  private final ReturningLoad load =
+      new ReturningLoad(context(), () -> this.isCatchingUp, () -> this.keepsUp);
   private List<Integer> shardsWithStrays = List.of();
   private int pings;
   private boolean isSilent;
   private boolean isCatchingUp;
+  private boolean keepsUp;
 
   @Test
   void standbyServesItsObjects_isUnderWayUntilThatEnds_andNeverAgain() {
@@ -54,12 +56,24 @@ class ReturningLoadTest {
   }
 
   @Test
-  void objectsNeverComeBack_theWaitEndsWithinAMinute() {
+  void objectsNeverComeBackThoughTheHostKeepsUp_theWaitEnds() {
     shardsWithStrays = List.of(OWN_SHARD);
+    keepsUp = true;
 
-    loop.runFor(55_000);
+    loop.runFor(25_000);
 
     assertThat(load.isUnderWay()).isFalse();
+  }
+
+  @Test
+  void hostFallsBehindAgainAndAgain_noTimeEndsTheWait() {
+    shardsWithStrays = List.of(OWN_SHARD);
+
+    for (int i = 0; i < 60; i++) {
+      keepsUp = i % 2 == 0;
+      loop.runFor(5000);
+      assertThat(load.isUnderWay()).isTrue();
+    }
   }
 
   /** After a long outage, the standbys start its objects only as it begins to catch up. */
