@@ -51,13 +51,18 @@ public final class Respite implements Receiver {
   }
 
   /** Moving costs each object a claim and a load, which is not worth it for a smaller gain. */
-  private static final long LEAST_GAIN_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long LEAST_GAIN_NANOS = Duration.ofMillis(150).toNanos();
+
+  /** A new host soon gets quicker, but only if it has calls. */
+  private static final long LATENESS_OF_COLD_CODE_NANOS = Duration.ofMillis(250).toNanos();
 
   private static final Duration TICK = Duration.ofMillis(250);
 
-  // How absent a probe must be. An idle host that passes the second may well carry its load.
-  private static final double ABSENCE_TO_LEAVE = 0.5;
-  private static final double ABSENCE_TO_STAY_ASIDE = 2.0 / 3;
+  /** With a probe that is absent for more of its time, the lateness is the machine's. */
+  private static final double NOTABLE_ABSENCE = 0.5;
+
+  /** With more than this, no backlog will drain soon, and the host is not worth another try. */
+  private static final double GRAVE_ABSENCE = 2.0 / 3;
 
   /** One pause of the whole process can fail one probe. */
   private static final int PROBES_TO_FAIL = 2;
@@ -85,7 +90,7 @@ public final class Respite implements Receiver {
   /** How many probes in a row have spoken for a change. */
   private int contraryProbes;
 
-  private boolean getsTrickle;
+  private Reading latest = new Reading(0, 1, 1);
 
   /** How long it stands aside at least. That doubles with each relapse. */
   private long pauseNanos = REST_NANOS;
@@ -154,9 +159,9 @@ public final class Respite implements Receiver {
 
   private void probed(Reading reading) {
     boolean isContrary =
-        standsAside ? !justifiesStayingAside(reading) : reading.showsAbsenceOver(ABSENCE_TO_LEAVE);
+        standsAside ? !justifiesStayingAside(reading) : reading.showsAbsenceOver(NOTABLE_ABSENCE);
     contraryProbes = isContrary ? contraryProbes + 1 : 0;
-    getsTrickle = isContrary && reading.isTrickle();
+    latest = reading;
     if (isContrary && contraryProbes < (standsAside ? PROBES_TO_PASS : PROBES_TO_FAIL)) {
       probe.run(this::probed);
       return;
@@ -168,7 +173,7 @@ public final class Respite implements Receiver {
 
   /** Successors without room need whatever this host can serve. */
   private boolean justifiesStayingAside(Reading reading) {
-    return reading.showsAbsenceOver(ABSENCE_TO_STAY_ASIDE)
+    return reading.showsAbsenceOver(GRAVE_ABSENCE)
         && (reading.isTrickle() || successors.haveRoom());
   }
 
@@ -193,11 +198,15 @@ public final class Respite implements Receiver {
   }
 
   private boolean shouldStandAside() {
-    boolean lacksCores = contraryProbes >= PROBES_TO_FAIL;
-    boolean needsRoom = !(lacksCores && getsTrickle);
-    return !isProbing
-        && (lacksCores || isNew.getAsBoolean())
-        && successors.areQuickerThan(gainOf(lateness.lastingNanos()), needsRoom);
+    if (isProbing) {
+      return false;
+    } else if (contraryProbes >= PROBES_TO_FAIL) {
+      long nanos =
+          latest.showsAbsenceOver(GRAVE_ABSENCE) ? lateness.usualNanos() : lateness.lastingNanos();
+      return successors.areQuickerThan(gainOf(nanos), /* needsRoom= */ !latest.isTrickle());
+    }
+    long nanos = lateness.lastingNanos() - LATENESS_OF_COLD_CODE_NANOS;
+    return isNew.getAsBoolean() && successors.areQuickerThan(gainOf(nanos), /* needsRoom= */ true);
   }
 
   private void change(boolean standsAside) {

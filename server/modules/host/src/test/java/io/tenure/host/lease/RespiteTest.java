@@ -116,6 +116,8 @@ class RespiteTest {
 
   @Test
   void onePauseLeavesABacklogThatDrains_nothingMoves() {
+    reading = new Reading(0.6, 0.4, 1);
+    isNew = true;
     loop.runFor(5000);
     loop.standStill(1400);
     for (queuedMillis = 1400; queuedMillis > 0; queuedMillis -= 50) {
@@ -172,10 +174,10 @@ class RespiteTest {
   @Test
   void theOnlyFitSuccessorIsFar_theLatenessMustOutweighTheDistance() {
     answers.put("b-1", UNFIT);
-    beLate(500, 20);
+    beLate(400, 20);
     assertThat(changes).isEmpty();
 
-    beLate(700, 6);
+    beLate(500, 6);
 
     assertThat(changes).containsExactly(true);
   }
