@@ -1,5 +1,7 @@
 # A slow host costs no more than a dead one
 
+`Starvation` has since been [replaced](lateness.md).
+
 ## The problem
 
 A host on an eighth of a core still renews its tenancies, so nobody replaces it. In `stress/slow-host-keeps-its-objects`, 02eea3b8's writes fell from 2,500 a second to about 500, and had waited 18 s when the fault ended.
