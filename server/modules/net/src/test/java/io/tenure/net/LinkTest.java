@@ -9,14 +9,18 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.unix.RawUnixChannelOption;
 import io.tenure.wire.Address;
 import io.tenure.wire.Carried;
 import io.tenure.wire.Echo;
+import io.tenure.wire.Hello;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.Receiver;
@@ -28,11 +32,14 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(60)
 class LinkTest {
@@ -76,7 +83,7 @@ class LinkTest {
   }
 
   @Test
-  void framesForAGatewayComeSingly_theyKeepTheirOrderAndShareOneWriteABeat() throws Exception {
+  void framesForAGatewayComeSingly_theyKeepTheirOrder() throws Exception {
     NodeInfo far = node("far");
     var receiver = new Transport(far, loops.next(), _ -> 0);
     BlockingQueue<Object> arrivals = new LinkedBlockingQueue<>();
@@ -85,10 +92,6 @@ class LinkTest {
     var sender = new Transport(node("near"), loops.next(), _ -> 0);
     sender.locate(far);
     Outbox outbox = sender.outbox(Address.edgeLane("near", 0));
-    outbox.send(Address.gateway("far"), carried(-1));
-    arrivals.take();
-    long writes = sender.tally.writes.get();
-    long startNanos = System.nanoTime();
 
     for (int i = 0; i < MESSAGES; i++) {
       outbox.send(Address.gateway("far"), carried(i));
@@ -98,8 +101,26 @@ class LinkTest {
     for (int i = 0; i < MESSAGES; i++) {
       assertThat(arrivals.take()).isEqualTo(carried(i));
     }
-    long beats = (System.nanoTime() - startNanos) / MILLISECONDS.toNanos(4);
-    assertThat(sender.tally.writes.get() - writes).isLessThan(beats + 10);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FROM_SITE", "TO_HOST", "FROM_HOST", "TO_SITE"})
+  void bundlesFollowEachOtherAtOnce_noneWaitsForATimer(Carried.Leg leg) throws IOException {
+    var home = new EmbeddedChannel();
+    home.freezeTime();
+    var sender = new Transport(node("near"), home.eventLoop(), _ -> 0);
+    Hello hello = Hello.newBuilder().setStartedMillis(1).setNode(node("far")).build();
+    new EmbeddedChannel(new Connection(sender, null)).writeInbound(Frame.of(hello));
+    long writes = sender.tally.writes.get();
+
+    for (int i = 1; i <= MESSAGES; i++) {
+      sender
+          .outbox(Address.gateway("near"))
+          .send(Address.gateway("far"), Carried.newBuilder().setLeg(leg).build());
+      home.runPendingTasks();
+
+      assertThat(sender.tally.writes.get() - writes).isEqualTo(i);
+    }
   }
 
   private static Carried carried(int number) {
@@ -147,15 +168,30 @@ class LinkTest {
   }
 
   @Test
-  void whateverTheSystemPrefers_aLinkDoesNotUseBbr() throws Exception {
+  void whateverTheSystemPrefers_neitherEndOfALinkEverUsesBbr() throws Exception {
     assumeTrue(Epoll.isAvailable());
-    Channel channel = Sockets.newChannel();
-    loops.register(channel).sync();
+    Channel dialling = Sockets.newChannel();
+    loops.register(dialling).sync();
+    var accepted = new CompletableFuture<String>();
+    var noting =
+        new ChannelInitializer<Channel>() {
+          @Override
+          protected void initChannel(Channel channel) {
+            accepted.complete(congestionControlOf(channel));
+          }
+        };
+    Channel listener =
+        Sockets.bindForLinks(
+            new ServerBootstrap().group(loops).childHandler(noting), Sockets.parse("127.0.0.1:0"));
 
-    Sockets.avoidProbingPauses(channel);
+    assertThat(congestionControlOf(dialling)).isIn("cubi", "reno");
+    dialling.connect(listener.localAddress()).sync();
+    assertThat(accepted.get()).isIn("cubi", "reno");
+  }
 
+  private static String congestionControlOf(Channel channel) {
     ByteBuffer name = channel.config().getOption(new RawUnixChannelOption("name", 6, 13, 4));
-    assertThat(US_ASCII.decode(name.clear()).toString()).isIn("cubi", "reno");
+    return US_ASCII.decode(name.clear()).toString();
   }
 
   /** A node of a large cluster, which lets a link go after a second or two. */
