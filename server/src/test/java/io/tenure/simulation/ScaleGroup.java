@@ -3,6 +3,7 @@ package io.tenure.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
+import io.tenure.group.Log;
 import io.tenure.group.Machine;
 import io.tenure.kv.MemoryTable;
 import io.tenure.wire.Address;
@@ -12,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * A log on its best behaviour, whose replicas come and go as the map says. {@link SimGroup} has the
@@ -30,6 +32,8 @@ final class ScaleGroup {
   private Group group;
   private List<SimNode> voters = List.of();
   private SimNode leader;
+  private SimNode standIn;
+  private boolean isHandingOver;
   private long term;
   private long electionNanos;
   private long loggedBytes;
@@ -66,17 +70,45 @@ final class ScaleGroup {
       var table = new MemoryTable();
       var parts =
           new Machine.Parts(
-              group.getId(),
-              node.id(),
-              table,
-              entry -> propose(node, entry),
-              node.loop(),
-              network.outbox(address));
+              group.getId(), node.id(), table, logOf(node), node.loop(), network.outbox(address));
       replicas.put(node, new Replica(table, machines.create(parts)));
       node.mailboxes.put(address.mailbox(), replicas.get(node).machine());
       if (leader != null) {
         announceTo(node);
       }
+    }
+  }
+
+  private Log logOf(SimNode node) {
+    return new Log() {
+      @Override
+      public void propose(ByteString entry) {
+        ScaleGroup.this.propose(node, entry);
+      }
+
+      @Override
+      public void nameStandIn(String id) {
+        if (node == leader && network.nodes.get(id) != standIn) {
+          standIn = network.nodes.get(id);
+          world.after(0, ScaleGroup.this::handOverToStandIn);
+        }
+      }
+    };
+  }
+
+  /** The word to stand, a vote and the first commit take two and a half round trips. */
+  private void handOverToStandIn() {
+    if (standIn != null && standIn != leader && best() == standIn) {
+      long gapNanos = 5 * ScaleNetwork.oneWayNanos(leader, standIn);
+      long ofTerm = term++;
+      catchUp(leader, machine -> machine.leaderChanged("", ofTerm));
+      isHandingOver = true;
+      world.after(
+          gapNanos,
+          () -> {
+            isHandingOver = false;
+            lead(best());
+          });
     }
   }
 
@@ -92,16 +124,28 @@ final class ScaleGroup {
     if (replicas.keySet().containsAll(wanted) && (voters.isEmpty() || canLead(leader))) {
       voters = wanted;
     }
-    if (leader != null && !canLead(leader) && world.nowNanos() < electionNanos) {
+    if (isHandingOver || (leader != null && !canLead(leader) && world.nowNanos() < electionNanos)) {
       return;
     }
     electionNanos = world.nowNanos() + ELECTION_NANOS;
-    SimNode best = voters.stream().filter(this::canLead).findFirst().orElse(leader);
-    if (best != leader) {
-      leader = best;
-      term++;
-      replicas.keySet().forEach(this::announceTo);
+    if (best() != leader) {
+      lead(best());
     }
+  }
+
+  private SimNode best() {
+    return Stream.of(
+            voters.stream().limit(1), voters.stream().filter(it -> it == standIn), voters.stream())
+        .flatMap(some -> some)
+        .filter(this::canLead)
+        .findFirst()
+        .orElse(leader);
+  }
+
+  private void lead(SimNode next) {
+    leader = next;
+    term++;
+    replicas.keySet().forEach(this::announceTo);
   }
 
   private void announceTo(SimNode node) {
@@ -119,7 +163,7 @@ final class ScaleGroup {
 
   private void propose(SimNode from, ByteString entry) {
     long ofTerm = term;
-    if (from != leader || !canLead(from)) {
+    if (from != leader || isHandingOver || !canLead(from)) {
       return;
     }
     long oneWayNanos =

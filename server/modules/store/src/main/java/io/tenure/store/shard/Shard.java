@@ -472,8 +472,15 @@ public final class Shard implements Machine {
       answers.forEach(Runnable::run);
       if (mayHaveEnded) {
         announceRoster();
+        nameStandIn();
       }
     }
+  }
+
+  /** Once home's hosts are gone, the lead goes where the objects are about to. */
+  private void nameStandIn() {
+    Stream<String> hosts = ledger.tenancies.alive().stream().map(TenancyRecord::getHost);
+    parts.log().nameStandIn(groups.standInOf(parts.group(), hosts));
   }
 
   private void announceRoster() {
@@ -523,7 +530,8 @@ public final class Shard implements Machine {
       }
       contest(outcome.getHolder(), Contested.newBuilder().setObject(object).setInsists(insists));
     } else if (!outcome.getHeir().isEmpty()) {
-      askHeirToMakeWay(object, outcome.getHeir());
+      // The claimant may be the heir itself, whose claim was put off for another reason.
+      ledger.heirInTheWay(object, claimant).ifPresent(heir -> askHeirToMakeWay(object, heir));
     }
     return outcome;
   }
@@ -566,6 +574,7 @@ public final class Shard implements Machine {
     }
     lastTickNanos = nowNanos;
     reservations.dropExpired(nowNanos);
+    nameStandIn();
     if (leadership.leads()) {
       expiry
           .overdue(ledger.tenancies.alive(), nowNanos)
