@@ -8,6 +8,7 @@ import subprocess
 import time
 
 import echo
+import failovers
 import levelling
 import node
 import stacks
@@ -50,6 +51,8 @@ def run(place, options):
         _listen(place, folder, options)
     if "witness" in place.me.roles:
         place.job(folder / "witness").fork(lambda: _witness(place, folder, options, faults))
+    if faults:
+        failovers.watch(place, folder, [(victim, measured + int(at)) for victim, at, _ in faults])
     if options.grow is not None:
         _grow(place, folder, measured + options.grow, measured + options.seconds)
     for victim, at, until in faults:

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import echoes
+import failovers
 import levelling
 import stacks
 import threads
@@ -36,6 +37,7 @@ def write(place, options):
             _witnesses(packs, summary),
             _echoes(packs, inventory, summary),
             _traces(packs, inventory, summary),
+            failovers.tables(packs, inventory, summary),
             _machines(packs, inventory, summary),
             threads.table(packs.series("threads.jsonl", (packs.measured[0] + threads.EVERY_SECONDS, packs.measured[1]))),
             stacks.table(packs, options.to),
@@ -80,6 +82,7 @@ def _load(packs, scratch, to, summary):
         table += _bench("plot", f"--time={to / 'time.svg'}", scratch / f"{to.resolve().name}.json")
     summary["load"] = _figures_of(whole)
     summary["activeObjects"] = active_objects(whole)
+    summary["warmUpSeconds"] = int(whole["subject"]["settings"]["warm-up"].removesuffix("s"))
     summary["timeline"] = _columns_of(whole["timeline"])
     summary["regions"] = {name: _figures_of(each)["waits"] for name, (_, each) in merged.items()}
     rows = [["clients of", "answered/s", "success %", "warm write p50", "p99", "cold p99", "late p99"]]
@@ -114,7 +117,7 @@ def _figures_of(report):
 
 
 def _columns_of(timeline):
-    columns = {name: [second[name] for second in timeline] for name in ("goodput", "failed", "lateMillis")}
+    columns = {name: [second[name] for second in timeline] for name in ("goodput", "failed", "queued", "lateMillis")}
     for name in ("p50Millis", "p99Millis", "maxMillis"):
         columns[f"warmWriteExcess.{name}"] = [second["warmWriteExcess"][name] for second in timeline]
     return columns
@@ -172,7 +175,7 @@ def _machines(packs, inventory, summary):
     rows = [["", *(title for _, title, _ in usage.COLUMNS)]]
     for kind, group in roles.items():
         rows.append([kind, *(form.format(group[name]) for name, _, form in usage.COLUMNS)])
-    lines = [aligned(rows)]
+    lines = [aligned(rows), _stolen(usages)]
     lines.append(", ".join(f"{n} +{metrics[n]['rise']}" for n in FAILOVER_METRICS if n in metrics))
     stalls = {name: each["rise"] for name, each in metrics.items() if "stalls_millis" in name and each["rise"]}
     lines.append(", ".join(f"{name} +{millis}" for name, millis in stalls.items()))
@@ -181,6 +184,16 @@ def _machines(packs, inventory, summary):
         lines.append(_packets(roles, summary))
         lines.append("server CPU per request: {:.0f} us in the nodes, {:.0f} us in all".format(*micros))
     return "\n".join(lines)
+
+
+def _stolen(usages):
+    """Lines that share a computer have equal shares of what it lost."""
+    servers = {machine: each["stolen_cores"] for machine, each in usages.items() if machine.server_roles}
+    if not servers:
+        return ""
+    worst = sorted(servers, key=lambda machine: -servers[machine] / machine.cores)[:3]
+    share = sum(servers.values()) / sum(machine.cores for machine in servers)
+    return f"stolen: {share:.1%} of the servers' cores; " + ", ".join(f"{m.id} {servers[m] / m.cores:.0%}" for m in worst)
 
 
 def _packets(roles, summary):

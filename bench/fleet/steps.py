@@ -6,6 +6,7 @@ import re
 import tarfile
 import time
 
+import leads
 from place import lines_of, sleep_until
 from recorder import METRICS_EVERY_SECONDS
 
@@ -42,6 +43,7 @@ def pack(place, options):
     }
     for log in [place.job("node").log, *folder.glob("*.log")]:
         texts[log.name] = "".join(line[:300] + "\n" for line in _ends(lines_of(log)))
+    texts["leads.json"] = json.dumps(leads.of(lines_of(place.job("node").log)))
     for file in folder.glob("*.stacks"):
         texts[file.name] = file.read_text(errors="replace")
     for file in folder.glob("*.json"):

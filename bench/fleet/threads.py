@@ -10,7 +10,7 @@ from statistics import mean
 
 from inventory import Machine
 from packs import aligned
-from place import Place, sleep_until
+from place import Place
 
 EVERY_SECONDS = 3
 NODE, CLIENTS, OTHER = "node", "clients", "other"
@@ -23,10 +23,13 @@ Counters = dict[str, tuple[str, int, int]]
 def record(place: Place) -> None:
     """For each kind of thread: the cores that it ran on, those that it waited for, and its busiest."""
     node = place.job("node")
+    # Recorders that share a computer take turns, or together they would fill its cores for a moment.
+    sharers = [machine for machine in place.inventory.machines if machine.host == place.me.host]
+    turn_seconds = EVERY_SECONDS * sharers.index(place.me) / len(sharers)
     before, earlier = _counters(node.pid()), time.time()
     with open(place.work / "threads.jsonl", "a", buffering=1) as file:
         while True:
-            sleep_until((int(time.time()) // EVERY_SECONDS + 1) * EVERY_SECONDS)
+            time.sleep(EVERY_SECONDS - (time.time() - turn_seconds) % EVERY_SECONDS)
             after, now = _counters(node.pid()), time.time()
             kinds: dict[str, list[tuple[float, float]]] = defaultdict(list)
             for thread, (kind, ran, waited) in after.items():

@@ -14,8 +14,7 @@ from inventory import Inventory, Machine
 from packs import Packs, Span, aligned
 from place import Place
 
-STAGES = ("between edge and host", "before the turn", "the turn", "the commit", "until the reply")
-_HOSTS_SPANS = ("serve", "turn", "commit")
+STAGES = ("until the last attempt", "between edge and host", "before the turn", "the turn", "the commit", "until the reply")
 
 
 def collect(place: Place) -> None:
@@ -52,16 +51,23 @@ def _spans(request: bytes) -> Iterator[dict]:
                 start, end = (int.from_bytes(span[number][0], "little") for number in (7, 8))
                 found = {"time": round(start / 1e9, 6), "trace": span[1][0][8:].hex(), "millis": round((end - start) / 1e6, 2)}
                 name = span[5][0].decode()
-                if name in _HOSTS_SPANS:
+                values = {pair[1][0]: _fields(pair[2][0]) for pair in map(_fields, span[9])}
+                if name == "serve":
+                    is_answer = values.get(b"tenure.code", {}).get(1) == [b"ok"]
+                    shard = int.from_bytes(values[b"tenure.shard"][3][0], "little")
+                    yield {**found, "span": name, "shard": shard, "answered": is_answer}
+                elif b"tenure.name" in values and "." in name:
+                    number = re.search(rb"^bench-.*-(\d+)$", b"".join(values[b"tenure.name"][1]))
+                    events = map(_fields, span[11])
+                    attempts = [int.from_bytes(each[1][0], "little") for each in events if each[2] == [b"attempt"]]
+                    tried = {"attempts": len(attempts), "last": round((max(attempts, default=start) - start) / 1e6, 2)}
+                    yield {**found, "span": "edge", "object": number and int(number[1]), **tried}
+                else:
                     yield {**found, "span": name}
-                    continue
-                names = [_fields(pair[2][0])[1][0] for pair in map(_fields, span[9]) if pair[1] == [b"tenure.name"]]
-                number = re.search(rb"^bench-.*-(\d+)$", b"".join(names))
-                yield {**found, "span": "edge", "object": number and int(number[1])}
 
 
 def _fields(message: bytes) -> dict[int, list[bytes]]:
-    """A protobuf message's values by their numbers, without the varints."""
+    """A protobuf message's values by their numbers. A varint becomes eight bytes, the lowest first."""
     fields: dict[int, list[bytes]] = defaultdict(list)
     at = 0
 
@@ -76,7 +82,7 @@ def _fields(message: bytes) -> dict[int, list[bytes]]:
     while at < len(message):
         number, form = divmod(varint(), 8)
         if form == 0:
-            varint()
+            fields[number].append(varint().to_bytes(8, "little"))
         else:
             size = {1: 8, 5: 4}.get(form) or varint()
             fields[number].append(message[at : at + size])
@@ -90,6 +96,8 @@ class Call:
 
     edge: Machine
     host: Machine
+    shard: int
+    ended: float
     object: int
     is_write: bool
     attempts: int
@@ -112,9 +120,9 @@ def calls(packs: Packs, inventory: Inventory, during: Span) -> list[Call]:
 
 
 def _call(trace: dict[str, list[tuple[Machine, dict]]], inventory: Inventory) -> Call:
-    """Earlier attempts count as time between edge and host, and a turn that ran again as time before it."""
+    """A turn that ran again counts as time before it. A host that thaws may see an old attempt last, and refuses it."""
     edge, whole = max(trace["edge"], key=lambda each: each[1]["millis"])
-    host, serve = max(trace["serve"], key=lambda each: each[1]["time"])
+    host, serve = max(trace["serve"], key=lambda each: (each[1]["answered"], each[1]["time"]))
 
     def last(name: str) -> dict | None:
         own = [span for machine, span in trace[name] if machine == host and span["time"] >= serve["time"]]
@@ -127,8 +135,11 @@ def _call(trace: dict[str, list[tuple[Machine, dict]]], inventory: Inventory) ->
     others = [inventory.round_trip_millis(host.region, each) for each in inventory.regions if each != host.region]
     quorum = min(others, default=0) if commit else 0
     after = serve["millis"] - before - running - saving
-    stages = (whole["millis"] - serve["millis"] - way, before, running, saving - quorum, after)
-    return Call(edge, host, whole["object"], bool(commit), len(trace["serve"]), way + quorum, stages)
+    between = whole["millis"] - whole["last"] - serve["millis"] - way
+    stages = (whole["last"], between, before, running, saving - quorum, after)
+    ended = whole["time"] + whole["millis"] / 1e3
+    attempts = max(whole["attempts"], len(trace["serve"]))
+    return Call(edge, host, serve["shard"], ended, whole["object"], bool(commit), attempts, way + quorum, stages)
 
 
 def typical(ordered: list[Call]) -> list[Call]:

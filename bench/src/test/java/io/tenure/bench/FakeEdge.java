@@ -52,6 +52,10 @@ final class FakeEdge implements AutoCloseable {
 
   private static final JsonMapper JSON = JsonMapper.shared();
 
+  private static final String UNAVAILABLE =
+      """
+      {"detail":"%s/%s has no host in shard %d","code":"unavailable","retryable":true}""";
+
   private final Flaw flaw;
   private final Map<String, FakeObject> objects = new ConcurrentHashMap<>();
   private final AtomicLong calls = new AtomicLong();
@@ -154,7 +158,9 @@ final class FakeEdge implements AutoCloseable {
       String result = object.call(path[5], arguments, request.headers().get("Idempotency-Key"));
       FullHttpResponse response =
           refuse || (path[3].equals("counter") && countersAreDown.getAsBoolean())
-              ? response(HttpResponseStatus.SERVICE_UNAVAILABLE, "{\"retryable\":true}")
+              ? response(
+                  HttpResponseStatus.SERVICE_UNAVAILABLE,
+                  UNAVAILABLE.formatted(path[3], path[4], calls.get()))
               : response(HttpResponseStatus.OK, result);
       response.headers().set("Tenure-Owner", path[3] + "-host");
       return response;

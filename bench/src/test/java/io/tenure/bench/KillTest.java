@@ -3,7 +3,9 @@ package io.tenure.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.bench.FakeEdge.Flaw;
+import io.tenure.bench.report.Aftermath;
 import io.tenure.bench.report.Count;
+import io.tenure.bench.report.Failures;
 import io.tenure.bench.report.Figure;
 import io.tenure.bench.report.Report;
 import io.tenure.bench.report.Waits;
@@ -30,6 +32,7 @@ class KillTest {
 
   private final FakeEdge edge = new FakeEdge(Flaw.NONE);
   private Process victim;
+  private int spareConnections = 100;
   @TempDir Path folder;
 
   @BeforeEach
@@ -46,11 +49,7 @@ class KillTest {
 
   @Test
   void killedHost_hasEachOfItsObjectsTimedUntilItsFirstWrite() throws IOException {
-    CompletableFuture<Void> failover =
-        victim
-            .onExit()
-            .thenRunAsync(() -> {}, CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
-    edge.refuseCountersOverHttpWhile(() -> !victim.isAlive() && !failover.isDone());
+    failOverInASecond();
 
     // So slowly that most counters are written by their probes alone.
     Report report = run("counter-host", "host", NOWHERE, "--rate=20", "--set=share.socket=0");
@@ -72,6 +71,28 @@ class KillTest {
 
     assertThat(report.tally().aftermath("counter-host").recovery().failed()).isEqualTo(30);
     assertThat(report.tally().aftermath("counter-host").bystanders().failed()).isZero();
+    List<Failures.Reason> reasons = report.tally().failures().commonestFirst();
+    assertThat(reasons.stream().mapToLong(Failures.Reason::count).sum())
+        .isPositive()
+        .isEqualTo(report.tally().get(Count.FAILED));
+    assertThat(reasons.getFirst().reason())
+        .startsWith("counter-host, a lost object: ")
+        .endsWith("last setback: unavailable, OBJECT has no host in shard N");
+  }
+
+  @Test
+  void writesThatWaitForAConnection_haveThatWaitToldApartAndStillCounted() throws IOException {
+    // With one spare connection in each lane, all probes but the first stand in line.
+    spareConnections = 1;
+    failOverInASecond();
+
+    Report report = run("counter-host", "host", NOWHERE, "--rate=20", "--set=share.socket=0");
+
+    Aftermath aftermath = report.tally().aftermath("counter-host");
+    assertThat(aftermath.queue().count()).isPositive().isEqualTo(aftermath.afterQueue().count());
+    assertThat(aftermath.recovery().count()).isEqualTo(30);
+    assertThat(aftermath.recovery().percentileMillis(1)).isGreaterThan(1000);
+    assertThat(aftermath.recoveryLessQueue().count()).isEqualTo(30);
   }
 
   @Test
@@ -81,6 +102,18 @@ class KillTest {
 
     assertThat(report.tally().get(Count.SOCKETS_LOST)).isPositive();
     assertThat(report.successPercent()).isEqualTo(100);
+    // No object was lost, so the score is the wait of the calls that were on their way.
+    assertThat(report.tally().aftermath("b-edge").recovery().count()).isZero();
+    assertThat(report.tally().aftermath("b-edge").requests().percentileMillis(100))
+        .isGreaterThan(100);
+  }
+
+  private void failOverInASecond() {
+    CompletableFuture<Void> failover =
+        victim
+            .onExit()
+            .thenRunAsync(() -> {}, CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
+    edge.refuseCountersOverHttpWhile(() -> !victim.isAlive() && !failover.isDone());
   }
 
   private Report run(String node, String role, String url, String... options) throws IOException {
@@ -95,7 +128,7 @@ class KillTest {
     arguments.addAll(List.of("smoke", "--warm-up=0", "--duration=2s", "--seed=1", "--threads=2"));
     arguments.addAll(List.of("--set=objects.active=60", "--set=objects.named=60"));
     arguments.addAll(List.of("--set=kill=" + node, "--set=kill.at=1s", "--set=kill.silently=no"));
-    arguments.addAll(List.of("--set=kill.connections=100", "--cluster=" + folder));
+    arguments.addAll(List.of("--set=kill.connections=" + spareConnections, "--cluster=" + folder));
     arguments.add("--json=" + folder.resolve("report"));
     StringWriter said = new StringWriter();
     PrintWriter writer = new PrintWriter(said, true);

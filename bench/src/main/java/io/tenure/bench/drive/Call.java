@@ -13,6 +13,20 @@ final class Call {
     void failed(Call call);
   }
 
+  /** What a call is waiting for. */
+  enum Stage {
+    QUEUED("waiting for a free connection"),
+    CONNECTING("waiting for its connection to open"),
+    SENT("sent and unanswered"),
+    PAUSED("between two attempts");
+
+    final String words;
+
+    Stage(String words) {
+      this.words = words;
+    }
+  }
+
   final Request request;
   final Ledger ledger;
   final Owner owner;
@@ -27,6 +41,16 @@ final class Call {
 
   /** The round trip from the site of its first attempt to that site's region. */
   int siteMillis;
+
+  Stage stage = Stage.CONNECTING;
+
+  /** The refusal or loss that ended its latest attempt, or null. */
+  String setback;
+
+  /** Its time in the queue for a connection, without a stay that has not ended. */
+  long queuedNanos;
+
+  private long queuedAtNanos;
 
   int attempts;
   boolean done;
@@ -44,5 +68,14 @@ final class Call {
     this.owner = owner;
     this.dueNanos = dueNanos;
     this.deadlineNanos = dueNanos + timeoutNanos;
+  }
+
+  void enterQueue(long nowNanos) {
+    stage = Stage.QUEUED;
+    queuedAtNanos = nowNanos;
+  }
+
+  void leaveQueue(long nowNanos) {
+    queuedNanos += nowNanos - queuedAtNanos;
   }
 }

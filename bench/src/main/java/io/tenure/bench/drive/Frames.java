@@ -121,8 +121,9 @@ final class Frames {
       case "result" -> finishResult(socket, frame);
       case "error" -> {
         require(call != null && retryable, frame);
-        lane.troubled(frame.toString());
-        lane.retry(call, 0);
+        String refusal = frame.toString();
+        lane.troubled(refusal);
+        lane.retry(call, 0, refusal);
       }
       default -> require(!kind.isEmpty(), frame); // Kinds may be added to the protocol.
     }

@@ -26,6 +26,7 @@ final class HttpConnection implements Link.Listener {
 
   void open(Call first, boolean keepsPathOpen) {
     this.call = first;
+    first.stage = Call.Stage.CONNECTING;
     this.keepsPathOpen = keepsPathOpen;
     this.link = Link.open(lane, edge, this);
   }
@@ -50,6 +51,7 @@ final class HttpConnection implements Link.Listener {
   void send(Call next) {
     call = next;
     call.connection = link;
+    call.stage = Call.Stage.SENT;
     link.write(lane.encoder().httpRequest(call, edge.getAuthority(), lane.scratch().out()));
   }
 
@@ -97,8 +99,9 @@ final class HttpConnection implements Link.Listener {
         }
       }
       case 429, 502, 503, 504 -> {
-        lane.troubled(describe(head, bytes));
-        lane.retry(answered, head.retryAfterSeconds * 1000);
+        String refusal = describe(head, bytes);
+        lane.troubled(refusal);
+        lane.retry(answered, head.retryAfterSeconds * 1000, refusal);
       }
       default -> throw new WrongAnswer(describe(head, bytes));
     }
@@ -120,7 +123,7 @@ final class HttpConnection implements Link.Listener {
     pool.closed(this);
     if (call != null) {
       call.connection = null;
-      lane.retry(call, 0);
+      lane.retry(call, 0, refusal == null ? "its connection closed" : "no connection was made");
     }
   }
 }

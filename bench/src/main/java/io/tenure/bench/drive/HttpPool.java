@@ -1,6 +1,5 @@
 package io.tenure.bench.drive;
 
-import io.tenure.bench.report.Count;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -65,7 +64,8 @@ final class HttpPool {
     } else if (!idle.isEmpty()) {
       idle.pop().send(call);
     } else {
-      lane.recorder().count(Count.QUEUED, call.dueNanos);
+      lane.recorder().queued(call);
+      call.enterQueue(lane.nowNanos());
       waiting.add(call);
     }
   }
@@ -102,6 +102,9 @@ final class HttpPool {
     Call next = waiting.poll();
     while (next != null && next.done) {
       next = waiting.poll();
+    }
+    if (next != null) {
+      next.leaveQueue(lane.nowNanos());
     }
     return next;
   }

@@ -110,7 +110,9 @@ final class Lane {
     }
   }
 
-  void retry(Call call, long retryAfterMillis) {
+  void retry(Call call, long retryAfterMillis, String setback) {
+    call.stage = Call.Stage.PAUSED;
+    call.setback = setback;
     int backoffMillis = FIRST_BACKOFF_MILLIS << Math.min(call.attempts - 1, 4);
     long delayMillis = retryAfterMillis + random.nextInt(backoffMillis / 2, backoffMillis);
     loop.schedule(() -> attempt(call), delayMillis, TimeUnit.MILLISECONDS);
@@ -150,6 +152,9 @@ final class Lane {
   private void fail(Call call) {
     if (!call.done) {
       call.done = true;
+      if (call.stage == Call.Stage.QUEUED) {
+        call.leaveQueue(nowNanos());
+      }
       progress.failed();
       call.owner.failed(call);
     }

@@ -85,6 +85,11 @@ public final class Outage {
         && !losesEdge.get(call.request.region());
   }
 
+  /** Whether the object went down with the victims, even if it is back. */
+  boolean took(int object) {
+    return watches(object) && states.get(object) != SPARED;
+  }
+
   boolean isDown(int object, long nowNanos) {
     return nowNanos >= dueNanos && watches(object) && states.get(object) == OWNED;
   }

@@ -61,7 +61,7 @@ final class Probes implements Runnable, Call.Owner {
   @Override
   public void failed(Call call) {
     if (outage.settle(call, lane.nowNanos())) {
-      lane.recorder().aftermath(outage).recovery().fail();
+      lane.recorder().aftermath(outage).neverRecovered();
     }
   }
 }

@@ -65,6 +65,14 @@ final class Recorder implements Call.Owner {
     count(Count.RETRIES, call.dueNanos);
   }
 
+  /** Set-up has no timeline. */
+  void queued(Call call) {
+    count(Count.QUEUED, call.dueNanos);
+    if (!(call.owner instanceof Sweep)) {
+      tally.timeline().queued(clockNanos.getAsLong() - startNanos);
+    }
+  }
+
   @Override
   public void answered(Call call, long epoch) {
     long nowNanos = clockNanos.getAsLong();
@@ -80,6 +88,10 @@ final class Recorder implements Call.Owner {
     long floorNanos = fromRegionNanos + MILLISECONDS.toNanos(call.siteMillis);
     long waitNanos = nowNanos - call.dueNanos;
     tallyAt(call.dueNanos).waited(Kind.of(request.write(), cold), waitNanos, floorNanos);
+    Outage latest = latestOutageAt(nowNanos);
+    if (latest != null) {
+      aftermath(latest).requests().record(waitNanos - floorNanos);
+    }
     if (request.write() && !cold) {
       tally.timeline().warmWritesAt(call.dueNanos - startNanos).record(waitNanos - floorNanos);
       noteRecovery(call);
@@ -92,7 +104,9 @@ final class Recorder implements Call.Owner {
     for (Outage outage : plan.outages()) {
       long nowNanos = clockNanos.getAsLong();
       if (outage.settle(call, nowNanos)) {
-        aftermath(outage).recovery().record(outage.nanosSinceOnset(nowNanos));
+        aftermath(outage)
+            .recovered(
+                outage.nanosSinceOnset(nowNanos), nowNanos - call.dueNanos, call.queuedNanos);
       }
     }
   }
@@ -103,12 +117,20 @@ final class Recorder implements Call.Owner {
 
   /** Where a call counts if the latest outage before it has spared it. */
   private Optional<Waits> bystanders(Call call) {
-    for (Outage outage : plan.outages().reversed()) {
-      if (outage.hasBegunAt(call.dueNanos)) {
-        return outage.spares(call) ? Optional.of(aftermath(outage).bystanders()) : Optional.empty();
+    Outage latest = latestOutageAt(call.dueNanos);
+    return latest != null && latest.spares(call)
+        ? Optional.of(aftermath(latest).bystanders())
+        : Optional.empty();
+  }
+
+  /** Null if none has begun. */
+  private Outage latestOutageAt(long nanos) {
+    for (int index = plan.outages().size() - 1; index >= 0; index--) {
+      if (plan.outages().get(index).hasBegunAt(nanos)) {
+        return plan.outages().get(index);
       }
     }
-    return Optional.empty();
+    return null;
   }
 
   /**
@@ -133,6 +155,11 @@ final class Recorder implements Call.Owner {
 
   @Override
   public void failed(Call call) {
+    Outage latest = latestOutageAt(clockNanos.getAsLong());
+    if (latest != null) {
+      aftermath(latest).requests().fail();
+    }
+    tallyAt(call.dueNanos).failures().add(Postmortem.of(call, plan, latest, startNanos));
     tally.timeline().failed(call.dueNanos - startNanos);
     tallyAt(call.dueNanos).add(Count.FAILED, 1);
     tallyAt(call.dueNanos)
@@ -153,7 +180,12 @@ final class Recorder implements Call.Owner {
       int sitesMillis =
           socket.ledger.writersSiteMillis(ordinal) + plan.geography().siteMillis(socket.edge());
       floorNanos += MILLISECONDS.toNanos(sitesMillis) / 2;
-      tallyAt(dueNanos).waited(Kind.DELIVERY, clockNanos.getAsLong() - dueNanos, floorNanos);
+      long nowNanos = clockNanos.getAsLong();
+      tallyAt(dueNanos).waited(Kind.DELIVERY, nowNanos - dueNanos, floorNanos);
+      Outage latest = latestOutageAt(nowNanos);
+      if (latest != null) {
+        aftermath(latest).deliveries().record(nowNanos - dueNanos - floorNanos);
+      }
     }
   }
 

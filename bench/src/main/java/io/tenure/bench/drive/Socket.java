@@ -100,13 +100,15 @@ final class Socket implements WebSocketFraming.Listener {
 
   void send(Call call) {
     if (!greeted && held != null) {
+      call.stage = Call.Stage.CONNECTING;
       held.add(call);
       return;
     }
     if (!greeted) {
-      lane.retry(call, 0);
+      lane.retry(call, 0, "its socket was not open");
       return;
     }
+    call.stage = Call.Stage.SENT;
     calls.put(++lastId, call);
     framing.sendText(lane.encoder().socketFrame(call, lastId, lane.scratch().out()));
   }
@@ -135,7 +137,7 @@ final class Socket implements WebSocketFraming.Listener {
     // An edge that stops by itself has already spread its sockets' leaving over time.
     boolean isPrompt = greeted && lane.pools().survives(edge);
     greeted = false;
-    calls.values().forEach(call -> lane.retry(call, 0));
+    calls.values().forEach(call -> lane.retry(call, 0, "its socket closed"));
     calls.clear();
     Runnable again = () -> connect(onFirstHello == null ? "?after=" + subscription.lastSeq() : "");
     if (isPrompt) {

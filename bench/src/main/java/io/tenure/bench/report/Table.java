@@ -1,5 +1,6 @@
 package io.tenure.bench.report;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
 
@@ -7,6 +8,9 @@ import java.util.StringJoiner;
 public final class Table {
   private static final double[] PERCENTILES = {50, 99, 99.9, 100};
   private static final double TOLERABLE_LATENESS_MILLIS = 5;
+
+  private static final int HELD_UP_MILLIS = 500;
+  private static final int REASONS_SHOWN = 12;
 
   private final Report report;
   private final Tally tally;
@@ -23,6 +27,7 @@ public final class Table {
       table.addWaits();
       table.addCircumstances();
       table.tally.aftermaths().forEach(table::addOutage);
+      table.addFailures();
       table.addWarnings();
       table.addHeadline();
     } else {
@@ -110,13 +115,10 @@ public final class Table {
   private void addOutage(String victim, Aftermath aftermath) {
     Waits recovery = aftermath.recovery();
     line(
-        "lost       %s, with %d active objects: half back after %s s, 99%% after %s, the last after %s"
-            .formatted(
-                victim,
-                recovery.count(),
-                decimal(recovery.percentileMillis(50) / 1000, 2),
-                decimal(recovery.percentileMillis(99) / 1000, 2),
-                decimal(recovery.percentileMillis(100) / 1000, 2)));
+        recovery.count() == 0
+            ? "lost       %s, with no active object".formatted(victim)
+            : "lost       %s, with %d active objects: %s"
+                .formatted(victim, recovery.count(), comeback(recovery)));
     if (aftermath.delay().count() > 0) {
       line(
           "           counted from when it struck: %s to %s s after it was due, as %d generators saw it"
@@ -124,6 +126,9 @@ public final class Table {
                   decimal(aftermath.delay().percentileMillis(0) / 1000, 2),
                   decimal(aftermath.delay().percentileMillis(100) / 1000, 2),
                   aftermath.delay().count()));
+    }
+    if (recovery.count() > 0) {
+      addQueue(aftermath);
     }
     Waits others = aftermath.bystanders();
     line(
@@ -133,6 +138,58 @@ public final class Table {
                 others.failed(),
                 decimal(others.percentileMillis(50), 1),
                 decimal(others.percentileMillis(99), 1)));
+    addAll("requests", aftermath.requests());
+    addAll("deliveries", aftermath.deliveries());
+  }
+
+  private void addQueue(Aftermath aftermath) {
+    if (aftermath.queue().count() == 0) {
+      line("queue      none of the writes that brought them back waited for a connection");
+      return;
+    }
+    line(
+        "queue      %d of the writes that brought them back waited for a connection: p50 %s s, at most %s; they then took %s s, at most %s"
+            .formatted(
+                aftermath.queue().count(),
+                seconds(aftermath.queue(), 50),
+                seconds(aftermath.queue(), 100),
+                seconds(aftermath.afterQueue(), 50),
+                seconds(aftermath.afterQueue(), 100)));
+    line("           less that wait, at best: " + comeback(aftermath.recoveryLessQueue()));
+  }
+
+  private static String comeback(Waits times) {
+    return "half back after %s s, 99%% after %s, the last after %s"
+        .formatted(seconds(times, 50), seconds(times, 99), seconds(times, 100));
+  }
+
+  private void addAll(String what, Waits waits) {
+    if (waits.count() > 0) {
+      line(
+          "all        %d %s since, %d failed; %d were over %d ms above the floor, and the longest %s s"
+              .formatted(
+                  waits.count(),
+                  what,
+                  waits.failed(),
+                  waits.count() - waits.countWithin(HELD_UP_MILLIS),
+                  HELD_UP_MILLIS,
+                  seconds(waits, 100)));
+    }
+  }
+
+  private void addFailures() {
+    List<Failures.Reason> reasons = tally.failures().commonestFirst();
+    for (Failures.Reason each : reasons.subList(0, Math.min(reasons.size(), REASONS_SHOWN))) {
+      line("failed     " + each.count() + " times " + each.reason());
+      line("           such as " + each.example());
+    }
+    if (reasons.size() > REASONS_SHOWN) {
+      line("           --json has %d further reasons".formatted(reasons.size() - REASONS_SHOWN));
+    }
+  }
+
+  private static String seconds(Waits waits, double percent) {
+    return decimal(waits.percentileMillis(percent) / 1000, 2);
   }
 
   private void addWarnings() {

@@ -17,6 +17,7 @@ public final class Tally {
   private final long[] counts = new long[Count.values().length];
   private final Waits lateness = new Waits(3);
   private final Map<String, Aftermath> aftermaths = new LinkedHashMap<>();
+  private final Failures failures = new Failures();
   private final Timeline timeline = new Timeline();
   private final List<String> wrongExamples = new ArrayList<>();
   private long wrongAnswers;
@@ -96,6 +97,10 @@ public final class Tally {
     return aftermaths;
   }
 
+  public Failures failures() {
+    return failures;
+  }
+
   public Timeline timeline() {
     return timeline;
   }
@@ -110,6 +115,7 @@ public final class Tally {
     }
     lateness.add(other.lateness);
     other.aftermaths.forEach((fault, aftermath) -> aftermath(fault).add(aftermath));
+    failures.add(other.failures);
     timeline.add(other.timeline);
     wrongAnswers += other.wrongAnswers;
     other.wrongExamples.forEach(this::addExample);
@@ -127,6 +133,7 @@ public final class Tally {
     }
     tally.lateness.add(json.required("lateness"));
     json.path("faults").forEachEntry((fault, aftermath) -> tally.aftermath(fault).add(aftermath));
+    tally.failures.add(json.path("failures"));
     tally.timeline.add(json.required("timeline"));
     tally.wrongAnswers = json.required("wrongAnswers").longValue();
     json.required("wrongExamples").forEach(example -> tally.addExample(example.asString()));
@@ -147,6 +154,7 @@ public final class Tally {
     lateness.write(json.putObject("lateness"));
     ObjectNode faults = json.putObject("faults");
     aftermaths.forEach((fault, aftermath) -> aftermath.write(faults.putObject(fault)));
+    failures.write(json.putArray("failures"));
     timeline.write(json.putArray("timeline"));
   }
 }

@@ -12,6 +12,7 @@ public final class Timeline {
     final Waits waits = new Waits(2);
     final Waits warmWrites = new Waits(2);
     long goodput;
+    long queued;
     double lateMillis;
 
     void late(double millis) {
@@ -33,6 +34,11 @@ public final class Timeline {
   public void answered(long dueNanos, long answeredNanos) {
     at(dueNanos).waits.record(answeredNanos - dueNanos);
     at(answeredNanos).goodput++;
+  }
+
+  /** A request begins to wait for a connection. */
+  public void queued(long nowNanos) {
+    at(nowNanos).queued++;
   }
 
   public void failed(long dueNanos) {
@@ -100,6 +106,7 @@ public final class Timeline {
       second(i).waits.add(other.seconds.get(i).waits);
       second(i).warmWrites.add(other.seconds.get(i).warmWrites);
       second(i).goodput += other.seconds.get(i).goodput;
+      second(i).queued += other.seconds.get(i).queued;
       second(i).late(other.seconds.get(i).lateMillis);
     }
   }
@@ -109,6 +116,7 @@ public final class Timeline {
       second(i).waits.add(written.get(i));
       second(i).warmWrites.add(written.get(i).required("warmWriteExcess"));
       second(i).goodput += written.get(i).required("goodput").longValue();
+      second(i).queued += written.get(i).path("queued").asLong(0);
       second(i).late(written.get(i).required("lateMillis").doubleValue());
     }
   }
@@ -116,7 +124,7 @@ public final class Timeline {
   void write(ArrayNode json) {
     for (int i = 0; i < seconds.size(); i++) {
       ObjectNode second = json.addObject().put("second", i).put("goodput", second(i).goodput);
-      second.put("lateMillis", second(i).lateMillis);
+      second.put("lateMillis", second(i).lateMillis).put("queued", second(i).queued);
       second(i).waits.write(second);
       second(i).warmWrites.write(second.putObject("warmWriteExcess"));
     }

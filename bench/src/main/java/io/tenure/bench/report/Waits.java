@@ -35,6 +35,10 @@ public final class Waits {
     return failed;
   }
 
+  public long countWithin(long millis) {
+    return micros.getCountBetweenValues(0, millis * 1000);
+  }
+
   /** Zero if there are no waits at all. */
   public double percentileMillis(double percent) {
     long rank = (long) Math.ceil(count() * percent / 100 - 1e-9);

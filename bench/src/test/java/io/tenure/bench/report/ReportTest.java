@@ -64,6 +64,24 @@ class ReportTest {
   }
 
   @Test
+  void recovery_isShownInFullAndLessTheQueueForConnections(@TempDir Path folder) {
+    Report first = report("1/2", 1, 40);
+    Report second = report("2/2", 1, 40);
+    first.tally().aftermath("c").recovered(1500 * MILLI, 1000 * MILLI, 0);
+    second.tally().aftermath("c").recovered(2000 * MILLI, 1700 * MILLI, 1200 * MILLI);
+    for (Report each : List.of(first, second)) {
+      each.tally().failures().add(new Failures.Reason("a write, unanswered", 2, "counter/1"));
+      each.write(folder.resolve(each == first ? "1" : "2"));
+    }
+
+    assertThat(Table.of(Report.readAll(List.of(folder.resolve("1"), folder.resolve("2")))))
+        .contains("2 active objects: half back after 1.50 s, 99% after 2.00, the last after 2.00")
+        .contains("1 of the writes", "p50 1.20 s, at most 1.20; they then took 0.50 s")
+        .contains("at best: half back after 0.80 s, 99% after 1.50, the last after 1.50")
+        .contains("4 times a write, unanswered");
+  }
+
+  @Test
   void onePartWithAWrongAnswer_leavesTheWholeWithoutAScore() {
     Report wrong = report("2/2", 1, 40);
     wrong.tally().wrong("a stale read");
