@@ -6,6 +6,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 
 /**
@@ -64,6 +65,8 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
 
   /** A loop whose last turn was long neither goes first nor waits with its team. */
   volatile boolean wasBrief;
+
+  private boolean givesWay;
 
   /** The subclass must call {@link #start} once it is built. */
   protected CarriedLoop(LoopPool pool) {
@@ -133,6 +136,11 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
     isPassedByCommits = true;
   }
 
+  /** For a task of a loop that goes first. Its next turn waits in line, as after a long one. */
+  public final void giveWay() {
+    givesWay = true;
+  }
+
   /** For the loops of a pool that all run the same code. See {@link Team}. */
   public final void joinTeam() {
     isInTeam = true;
@@ -170,7 +178,7 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
    *
    * @param sharers how many loops share its kind of traffic evenly
    */
-  protected final void pace(LongSupplier patienceNanos, int sharers, Senders senders) {
+  protected final void pace(LongSupplier patienceNanos, int sharers, Supplier<Senders> senders) {
     polling.allowPauses(patienceNanos, sharers, senders, nanoTime());
   }
 
@@ -249,7 +257,8 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
       drop();
     } else {
       long endedNanos = next.readClock();
-      wasBrief = endedNanos - begunNanos < TURN_NANOS / 2;
+      wasBrief = !givesWay && endedNanos - begunNanos < TURN_NANOS / 2;
+      givesWay = false;
       release(endedNanos);
     }
   }
