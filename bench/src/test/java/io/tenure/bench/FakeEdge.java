@@ -52,10 +52,6 @@ final class FakeEdge implements AutoCloseable {
 
   private static final JsonMapper JSON = JsonMapper.shared();
 
-  private static final String UNAVAILABLE =
-      """
-      {"detail":"%s/%s has no host in shard %d","code":"unavailable","retryable":true}""";
-
   private final Flaw flaw;
   private final Map<String, FakeObject> objects = new ConcurrentHashMap<>();
   private final AtomicLong calls = new AtomicLong();
@@ -159,8 +155,7 @@ final class FakeEdge implements AutoCloseable {
       FullHttpResponse response =
           refuse || (path[3].equals("counter") && countersAreDown.getAsBoolean())
               ? response(
-                  HttpResponseStatus.SERVICE_UNAVAILABLE,
-                  UNAVAILABLE.formatted(path[3], path[4], calls.get()))
+                  HttpResponseStatus.SERVICE_UNAVAILABLE, unavailable(path[3] + "/" + path[4]))
               : response(HttpResponseStatus.OK, result);
       response.headers().set("Tenure-Owner", path[3] + "-host");
       return response;
@@ -188,6 +183,12 @@ final class FakeEdge implements AutoCloseable {
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       context.close();
     }
+  }
+
+  private String unavailable(String object) {
+    return """
+        {"detail":"%s has no host in shard %d","code":"unavailable","retryable":true}"""
+        .formatted(object, calls.get());
   }
 
   private static FullHttpResponse response(HttpResponseStatus status, String body) {

@@ -71,8 +71,9 @@ class ReportTest {
     second.tally().aftermath("c").recovered(2000 * MILLI, 1700 * MILLI, 1200 * MILLI);
     for (Report each : List.of(first, second)) {
       each.tally().failures().add(new Failures.Reason("a write, unanswered", 2, "counter/1"));
-      each.write(folder.resolve(each == first ? "1" : "2"));
     }
+    first.write(folder.resolve("1"));
+    second.write(folder.resolve("2"));
 
     assertThat(Table.of(Report.readAll(List.of(folder.resolve("1"), folder.resolve("2")))))
         .contains("2 active objects: half back after 1.50 s, 99% after 2.00, the last after 2.00")
