@@ -154,7 +154,8 @@ final class FakeEdge implements AutoCloseable {
       String result = object.call(path[5], arguments, request.headers().get("Idempotency-Key"));
       FullHttpResponse response =
           refuse || (path[3].equals("counter") && countersAreDown.getAsBoolean())
-              ? response(HttpResponseStatus.SERVICE_UNAVAILABLE, "{\"retryable\":true}")
+              ? response(
+                  HttpResponseStatus.SERVICE_UNAVAILABLE, unavailable(path[3] + "/" + path[4]))
               : response(HttpResponseStatus.OK, result);
       response.headers().set("Tenure-Owner", path[3] + "-host");
       return response;
@@ -182,6 +183,12 @@ final class FakeEdge implements AutoCloseable {
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       context.close();
     }
+  }
+
+  private String unavailable(String object) {
+    return """
+        {"detail":"%s has no host in shard %d","code":"unavailable","retryable":true}"""
+        .formatted(object, calls.get());
   }
 
   private static FullHttpResponse response(HttpResponseStatus status, String body) {
