@@ -230,10 +230,37 @@ class GatewaysTest {
     assertThat(gatewaysOfOneWrite(site, "tape/x")).containsExactly(gateway.id());
   }
 
+  @Test
+  void theGatewayLosesHalfOfItsTime_theSiteAndItsRoomHaveLeftItWithinSevenSeconds() {
+    SimSocket socket = join("tape/x");
+
+    IntStream.range(0, 35).forEach(_ -> stallGatewayInEachFifthOfASecond(100));
+
+    assertThat(gatewaysOfOneWrite(site, "tape/x")).isNotEmpty().doesNotContain(gateway.id());
+    assertThat(socket.position).isOne();
+    assertThat(sentIf(it -> it.message() instanceof Carried)).noneMatch(it -> isFrom(gateway, it));
+  }
+
+  @Test
+  void theSiteHasLeftALateGateway_andTheNextOneTurnsLate_itReturnsWithinSeconds() {
+    join("tape/x");
+    IntStream.range(0, 75).forEach(_ -> stallGatewayInEachFifthOfASecond(100));
+    SimNode next = network.nodes.get(gatewaysOfOneWrite(site, "tape/x").getFirst());
+    assertThat(next).isNotEqualTo(gateway);
+
+    IntStream.range(0, 50).forEach(_ -> stallInEachFifthOfASecond(next, 100));
+
+    assertThat(gatewaysOfOneWrite(site, "tape/x")).containsExactly(gateway.id());
+  }
+
   private void stallGatewayInEachFifthOfASecond(int millis) {
-    gateway.freeze();
+    stallInEachFifthOfASecond(gateway, millis);
+  }
+
+  private void stallInEachFifthOfASecond(SimNode node, int millis) {
+    node.freeze();
     world.runFor(millis);
-    gateway.thaw();
+    node.thaw();
     world.runFor(197 - millis);
   }
 

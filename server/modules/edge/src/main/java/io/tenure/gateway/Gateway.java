@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.Counter;
 import io.tenure.cluster.Context;
 import io.tenure.loop.Beat;
 import io.tenure.loop.Cadence;
+import io.tenure.loop.CpuLoad;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.Carried;
@@ -36,6 +37,9 @@ public final class Gateway implements Receiver {
   /** No lone client causes so many messages in a millisecond, and fewer would share few packets. */
   private static final int COMPANY = 8;
 
+  /** With so many, the packets of a gateway that has taken over another's sites would fill it. */
+  private static final int CROWD = 64;
+
   private final Context context;
   private final Bundler toHosts;
   private final Bundler toSites;
@@ -61,6 +65,9 @@ public final class Gateway implements Receiver {
    */
   public long patienceNanos() {
     cadence.arrived(0, context.loop().passNanos());
+    if (cadence.gathers(POLLS, context.loop().cpuLoad() == CpuLoad.FULL ? COMPANY : CROWD)) {
+      return 2 * POLLS.periodNanos();
+    }
     return cadence.gathers(POLLS, COMPANY) ? POLLS.periodNanos() : 0;
   }
 

@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
 import io.tenure.loop.Cadence;
+import io.tenure.loop.CpuLoad;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
@@ -111,6 +112,16 @@ class CarryingTest {
     assertThat(patienceAfterCallsPerMillisecond(2)).isZero();
     assertThat(patienceAfterCallsPerMillisecond(13)).isEqualTo(Cadence.SHORT_PERIOD_NANOS);
     assertThat(patienceAfterCallsPerMillisecond(0)).isZero();
+  }
+
+  @Test
+  void aGatewayHasTwiceTheUsualLoad_orFullCores_itPollsHalfAsOften() {
+    assertThat(patienceAfterCallsPerMillisecond(40)).isEqualTo(Cadence.SHORT_PERIOD_NANOS);
+    assertThat(patienceAfterCallsPerMillisecond(80)).isEqualTo(2 * Cadence.SHORT_PERIOD_NANOS);
+
+    loop.cpu = CpuLoad.FULL;
+    assertThat(patienceAfterCallsPerMillisecond(40)).isEqualTo(2 * Cadence.SHORT_PERIOD_NANOS);
+    assertThat(patienceAfterCallsPerMillisecond(2)).isZero();
   }
 
   private long patienceAfterCallsPerMillisecond(int calls) {

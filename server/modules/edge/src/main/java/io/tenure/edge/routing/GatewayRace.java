@@ -10,16 +10,17 @@ import java.util.List;
  *
  * <p>A busy lane sends echoes to its first two gateways at the same moments, so that its own pauses
  * count against both. A gateway may be late only for its load. So sites leave it one by one, stay
- * away for minutes, and return one by one. See journal/gateways.md.
+ * away for minutes, and return one by one. They return sooner if the other turns out later. See
+ * journal/gateways.md.
  */
 final class GatewayRace {
-  private static final long ECHO_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long ECHO_NANOS = Duration.ofMillis(100).toNanos();
 
   /** Between the mean round trips. It is more than the zones of a region differ by. */
   private static final long CLEAR_LEAD_NANOS = Duration.ofMillis(4).toNanos();
 
-  /** A lane leaves after so many looks on average. */
-  private static final int LOOKS_TO_LEAVE = 12;
+  /** A lane leaves a gateway that has lost a random number of looks in a row, up to this. */
+  private static final int MOST_LOOKS_TO_LEAVE = 20;
 
   private static final long SHORTEST_ABSENCE_NANOS = Duration.ofMinutes(1).toNanos();
   private static final long LONGEST_ABSENCE_NANOS = Duration.ofMinutes(3).toNanos();
@@ -32,6 +33,9 @@ final class GatewayRace {
   private Way avoided;
 
   private long avoidedUntilNanos;
+
+  /** It is 0 unless the gateway in use has lost the last look. */
+  private int looksToLeave;
 
   GatewayRace(Context context) {
     this.context = context;
@@ -50,7 +54,8 @@ final class GatewayRace {
     }
     long nowNanos = context.nanoTime();
     if (usable.size() >= 2 && nowNanos - dueNanos >= 0) {
-      dueNanos = nowNanos + ECHO_NANOS;
+      // The lane's tick comes a little early or late.
+      dueNanos = nowNanos + ECHO_NANOS * 3 / 4;
       look(usable.get(0), usable.get(1), nowNanos);
     }
   }
@@ -61,16 +66,23 @@ final class GatewayRace {
       first.echo();
       second.echo();
     }
-    if (avoided != null && nowNanos - avoidedUntilNanos < 0) {
-      return;
+    long firstBehindNanos = isBusy ? first.nanosBehind(second) : 0;
+    if (avoided != null && nowNanos - avoidedUntilNanos >= 0) {
+      setAvoided(firstBehindNanos >= CLEAR_LEAD_NANOS ? first : null, nowNanos);
     }
-    if (!isBusy || first.nanosBehind(second) < CLEAR_LEAD_NANOS) {
-      avoided = null;
-    } else if (avoided != null || context.random().nextInt(LOOKS_TO_LEAVE) == 0) {
-      left.increment(avoided == null ? 1 : 0);
-      avoided = first;
-      avoidedUntilNanos =
-          nowNanos + context.random().nextLong(SHORTEST_ABSENCE_NANOS, LONGEST_ABSENCE_NANOS);
+    if ((avoided == null ? firstBehindNanos : -firstBehindNanos) < CLEAR_LEAD_NANOS) {
+      looksToLeave = 0;
+    } else if (looksToLeave == 0) {
+      looksToLeave = 1 + context.random().nextInt(MOST_LOOKS_TO_LEAVE);
+    } else if (--looksToLeave == 0) {
+      left.increment();
+      setAvoided(avoided == null ? first : null, nowNanos);
     }
+  }
+
+  private void setAvoided(Way way, long nowNanos) {
+    avoided = way;
+    avoidedUntilNanos =
+        nowNanos + context.random().nextLong(SHORTEST_ABSENCE_NANOS, LONGEST_ABSENCE_NANOS);
   }
 }

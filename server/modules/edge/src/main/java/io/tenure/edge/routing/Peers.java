@@ -24,6 +24,9 @@ final class Peers {
   /** Rooms move only when the preferred ways have not changed for so long. */
   private static final int CALM_TICKS = 100;
 
+  /** A late gateway has been watched for seconds already, and the rooms' calls wait at it. */
+  private static final int CALM_TICKS_AT_LATE_GATEWAY = 10;
+
   final Ways ways;
   private final Context context;
   private final Set<Peer> all = new LinkedHashSet<>();
@@ -148,7 +151,8 @@ final class Peers {
     chooseAgain();
     List<Peer> bypassed = new ArrayList<>();
     ways.throughGateways().stream().filter(Way::isLost).map(this::giveUp).forEach(bypassed::addAll);
-    int movesLeft = ++calmTicks > CALM_TICKS ? MOVES_PER_TICK : 0;
+    calmTicks++;
+    int movesLeft = MOVES_PER_TICK;
     for (Peer peer : List.copyOf(all)) {
       Peer best = of(peer.host);
       if (peer.equals(best) || peer.way.isLost()) {
@@ -156,7 +160,8 @@ final class Peers {
       } else if (peer.isInUse() && best.pulse.hasOutlasted(peer.pulse)) {
         bypassed.add(peer);
       } else if (!best.pulse.isDown()) {
-        movesLeft -= moveRooms(peer, movesLeft);
+        int ticksNeeded = ways.isAvoided(peer.way) ? CALM_TICKS_AT_LATE_GATEWAY : CALM_TICKS;
+        movesLeft -= moveRooms(peer, calmTicks > ticksNeeded ? movesLeft : 0);
         dropIfIdle(peer, best);
       }
     }

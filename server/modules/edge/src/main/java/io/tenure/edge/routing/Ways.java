@@ -53,6 +53,11 @@ final class Ways {
     return near.isDirect() || isDetour(near, region, there) ? there : near;
   }
 
+  /** Whether the lane has left that gateway because it is late. */
+  boolean isAvoided(Way way) {
+    return race.avoids(way);
+  }
+
   private Way firstUsableIn(String region) {
     Way last = direct;
     for (Way way : candidates.getOrDefault(region, List.of())) {
