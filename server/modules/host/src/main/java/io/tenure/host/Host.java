@@ -304,8 +304,7 @@ public final class Host implements Receiver {
   private void receiveOther(Address from, Message message) {
     switch (message) {
       case BatchResult result -> {
-        shared.fence().heard(result);
-        shared.messaging().time.hear(result.getTime());
+        hearMarkAndTime(result);
         residenceOf(result.getShard()).receive(result);
       }
       case ClaimAhead claim
@@ -317,8 +316,9 @@ public final class Host implements Receiver {
       case ClockReading reading -> shared.alarmTimers().heard(from, reading);
       case Answer answer -> {
         if (answer.hasLook()) {
-          shared.fence().heard(answer.getLook());
-          shared.messaging().time.hear(answer.getLook().getTime());
+          hearMarkAndTime(answer.getLook());
+        } else if (answer.hasOpening()) {
+          hearMarkAndTime(answer.getOpening());
         }
         shared.asker().answered(answer);
       }
@@ -337,6 +337,11 @@ public final class Host implements Receiver {
       case Ping _ when !isStarting -> context.outbox().send(from, answerToPing());
       default -> {}
     }
+  }
+
+  private void hearMarkAndTime(BatchResult result) {
+    shared.fence().heard(result);
+    shared.messaging().time.hear(result.getTime());
   }
 
   /** Calls that follow each other are taken together. */

@@ -67,6 +67,7 @@ public final class HeldShares {
   private BatchResult lastResult =
       BatchResult.newBuilder().setVacantShares(Shares.encode(Shares.all())).build();
 
+  private long heardIndex;
   private long lastTakeBatch;
   private long periodStartedNanos;
 
@@ -115,8 +116,29 @@ public final class HeldShares {
     return crew != null;
   }
 
-  /** To be called with the result of each batch, in order. */
-  public void applied(BatchResult result) {
+  /** The shares that a standby asks for as it opens a tenancy. */
+  public static BitSet firstOfStandby(Crew crew, String self, BitSet loopShares) {
+    var first = new BitSet();
+    loopShares.stream().filter(share -> crew.isNextInLine(self, share)).forEach(first::set);
+    return first;
+  }
+
+  /** The opening has put the tenancy next in line for these. */
+  public void openedWith(BitSet firstShares) {
+    listedAsNext = firstShares;
+  }
+
+  /**
+   * To be called with the result of each batch, in order, and with those that come unasked.
+   *
+   * <p>A share that is being given up does not count until the batch that does so has its result. A
+   * result from before that may come later still, and is known by its index.
+   */
+  public void heard(BatchResult result) {
+    if (result.getNumber() == 0 && result.getIndex() < heardIndex) {
+      return;
+    }
+    heardIndex = Math.max(heardIndex, result.getIndex());
     ByteString before = lastResult.getShares();
     lastResult = result;
     boolean hasGivenUp = beingGivenUp.removeIf(it -> it.batch() <= result.getNumber());
@@ -132,7 +154,7 @@ public final class HeldShares {
     if (!gained.isEmpty()) {
       // Another host's calls are about to come here, all at once.
       gained.stream().forEach(used::note);
-      if (!followsLostTenancy || result.getNumber() > 1) {
+      if (!followsLostTenancy || stream.lastApplied() > 1) {
         stream.expectBurst();
       }
     }

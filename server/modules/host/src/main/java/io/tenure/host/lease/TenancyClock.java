@@ -23,7 +23,7 @@ public final class TenancyClock {
 
   private volatile SendTime renewal;
 
-  /** Starts out run down: a tenancy is of no use until a batch has renewed it. */
+  /** Starts out run down: a tenancy is of no use until the log has renewed it. */
   public TenancyClock(int lengthMillis, Loop clocks) {
     this.clocks = clocks;
     reliedOnNanos = ClockRates.leastOwnNanos(Duration.ofMillis(lengthMillis).toNanos());

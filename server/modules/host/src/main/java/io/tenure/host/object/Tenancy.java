@@ -3,6 +3,7 @@ package io.tenure.host.object;
 import io.tenure.cluster.Context;
 import io.tenure.host.commit.CommitStream;
 import io.tenure.host.commit.OutputGate;
+import io.tenure.host.commit.SendTime;
 import io.tenure.host.idempotency.RecentKeys;
 import io.tenure.host.lease.ClaimQueue;
 import io.tenure.host.lease.HeldShares;
@@ -327,16 +328,34 @@ public final class Tenancy implements TenancyView {
             .anyMatch(activation -> activation != null && activation.isGranted());
   }
 
+  /**
+   * An opening renews a tenancy as a batch does: replicas count from when they had it, and the host
+   * from when it first asked.
+   */
+  public void opened(BatchResult result, SendTime firstAsked) {
+    stream.keepTo(result.getAllowedBytesPerSecond());
+    renew(result, firstAsked);
+  }
+
+  private void renew(BatchResult result, SendTime firstSent) {
+    clock.renewed(firstSent);
+    lastResult = result;
+    oldestFreshKeyMillis =
+        Math.max(keyClock().getHorizonMillis(), keyClock().getStaleBeforeMillis());
+    hearOfShares(result);
+  }
+
+  /** This much may be taken from a result that answers no batch. */
+  public void hearOfShares(BatchResult result) {
+    reach(result.getIndex());
+    shares.heard(result);
+  }
+
   /** The shard has applied the oldest batch in flight. */
   public void applied(BatchResult result) {
     stream.keepBeat(result.getBeatNanos());
     stream.keepTo(result.getAllowedBytesPerSecond());
-    clock.renewed(stream.applied(result.getLeaderNanos()));
-    lastResult = result;
-    oldestFreshKeyMillis =
-        Math.max(keyClock().getHorizonMillis(), keyClock().getStaleBeforeMillis());
-    reach(result.getIndex());
-    shares.applied(result);
+    renew(result, stream.applied(result.getLeaderNanos()));
     gate.release(stream.lastApplied());
 
     recentKeys.forgetOld(stream.lastApplied(), nanoTime());

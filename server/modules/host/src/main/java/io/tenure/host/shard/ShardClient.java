@@ -2,8 +2,10 @@ package io.tenure.host.shard;
 
 import io.tenure.cluster.Crew;
 import io.tenure.cluster.Layout;
+import io.tenure.host.commit.SendTime;
 import io.tenure.host.lease.ClaimPolicy;
 import io.tenure.host.lease.ClaimQueue;
+import io.tenure.host.lease.HeldShares;
 import io.tenure.host.lease.Starvation;
 import io.tenure.host.object.Activation;
 import io.tenure.host.object.Activations;
@@ -28,6 +30,7 @@ import io.tenure.wire.Suspended;
 import io.tenure.wire.Timeouts;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -301,11 +304,22 @@ public final class ShardClient implements DeploymentFence.ShardView {
             .setLengthMillis((int) lengthMillis)
             .setEpochFloor(Generations.epochFloor(shared.context().layout().map().getGeneration()))
             .build();
-    Question.Builder question = Question.newBuilder().setOpenTenancy(terms);
-    shared.asker().ask(shard, question, () -> true, answer -> opened(answer, terms));
+    BitSet shares = firstShares();
+    Question.Builder question =
+        Question.newBuilder().setOpenTenancy(terms).setFirstShares(Shares.encode(shares));
+    var now = new SendTime(openingSinceNanos, shared.context().loop().wallMillis());
+    shared.asker().ask(shard, question, () -> true, answer -> opened(answer, terms, shares, now));
   }
 
-  private void opened(Answer answer, OpenTenancy asked) {
+  /** A standby's calls are waiting already, and could not start from a look until it had shares. */
+  private BitSet firstShares() {
+    String self = shared.context().self().getId();
+    return crew().isStandby(self) && !declinesClaims()
+        ? HeldShares.firstOfStandby(crew(), self, shared.loopShares())
+        : new BitSet();
+  }
+
+  private void opened(Answer answer, OpenTenancy asked, BitSet firstShares, SendTime firstAsked) {
     opening = false;
     int lengthMillis = Math.max(asked.getLengthMillis(), answer.getTenancyMillis());
     OpenTenancy terms = asked.toBuilder().setLengthMillis(lengthMillis).build();
@@ -324,6 +338,10 @@ public final class ShardClient implements DeploymentFence.ShardView {
             hasLostTenancy,
             this::declinesClaims);
     hasLostTenancy = false;
+    if (answer.hasOpening()) {
+      tenancy.shares.openedWith(firstShares);
+      tenancy.opened(answer.getOpening(), firstAsked);
+    }
 
     lateRenewals.tenancyOpened(nanoTime());
     sweep = new IdleSweep(tenancy);
@@ -368,6 +386,8 @@ public final class ShardClient implements DeploymentFence.ShardView {
         } else if (result.getNumber() > next) {
           // The answers in between carried the outcomes of claims.
           suspectLoss();
+        } else if (result.getNumber() == 0) {
+          tenancy.hearOfShares(result);
         }
       }
       default -> suspectLoss();

@@ -22,6 +22,7 @@ import io.tenure.store.shard.leading.GroupLocator;
 import io.tenure.store.shard.leading.ProposalBatcher;
 import io.tenure.store.shard.leases.Expiry;
 import io.tenure.store.shard.leases.KnownLeases;
+import io.tenure.store.shard.leases.Openings;
 import io.tenure.store.shard.leases.Reservations;
 import io.tenure.store.shard.leases.TenancyAdmission;
 import io.tenure.store.shard.ledger.BatchCheck;
@@ -46,6 +47,7 @@ import io.tenure.wire.ClockWanted;
 import io.tenure.wire.Command;
 import io.tenure.wire.Contested;
 import io.tenure.wire.DeadLetterCount;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Lengths;
 import io.tenure.wire.OpenTenancy;
@@ -56,6 +58,7 @@ import io.tenure.wire.PurgeReport;
 import io.tenure.wire.Question;
 import io.tenure.wire.Roster;
 import io.tenure.wire.ShardEntry;
+import io.tenure.wire.Shares;
 import io.tenure.wire.TenancyRecord;
 import io.tenure.wire.Timeouts;
 import io.tenure.wire.WakeUpResult;
@@ -95,6 +98,7 @@ public final class Shard implements Machine {
   private final UnusedNames unused;
   private final Looks looks;
   private final TenancyAdmission admission;
+  private final Openings openings;
   private final ShareSurvey survey;
   private final DeploymentMark mark;
   private long lastTickNanos;
@@ -144,6 +148,7 @@ public final class Shard implements Machine {
     this.transfers =
         new Transfers(parts, leadership, batcher, moves, unused.trials, backups::holdsMessages);
     this.admission = new TenancyAdmission(ledger.tenancies, loop);
+    this.openings = new Openings(ledger.tenancies);
     this.survey = new ShareSurvey(parts, ledger.shares);
     this.mark = new DeploymentMark(parts.table(), leadership, batcher, ledger.tenancies);
     this.queries =
@@ -329,11 +334,7 @@ public final class Shard implements Machine {
             && admission.admits(asker.node(), question.getOpenTenancy()))) {
       leadership.decline(asker, question);
     } else if (question.hasOpenTenancy()) {
-      batcher.add(
-          Command.newBuilder()
-              .setHost(asker.node())
-              .setQuestion(question.getId())
-              .setOpen(stretched(question.getOpenTenancy())));
+      open(asker, question);
     } else if (question.hasEndTenancy()) {
       endEarly(asker, question);
     } else if (Queries.needsConfirmedLeader(question)) {
@@ -341,6 +342,45 @@ public final class Shard implements Machine {
     } else {
       query(asker, question);
     }
+  }
+
+  private void open(Address host, Question question) {
+    openings
+        .find(host.node(), question.getId())
+        .ifPresentOrElse(
+            tenancy -> sayOpened(tenancy, question.getId(), /* hasShares= */ true),
+            () ->
+                batcher.add(
+                    Command.newBuilder()
+                        .setHost(host.node())
+                        .setQuestion(question.getId())
+                        .setFirstShares(Shares.encode(Shares.decode(question.getFirstShares())))
+                        .setOpen(stretched(question.getOpenTenancy()))));
+  }
+
+  /** Returns the task that answers the host. */
+  private Runnable applyOpen(Command command, int format) {
+    long id = ledger.tenancies.open(command.getHost(), command.getOpen());
+    TenancyRecord tenancy = ledger.tenancies.find(id);
+    boolean hasShares = format >= Formats.SIXTH && !command.getFirstShares().isEmpty();
+    if (hasShares) {
+      ledger.heirs.take(id, command.getFirstShares());
+      ledger.heirs.succeedTo(id, command.getFirstShares());
+      openings.note(command.getHost(), command.getQuestion(), id);
+    }
+    return () -> sayOpened(tenancy, command.getQuestion(), hasShares);
+  }
+
+  private void sayOpened(TenancyRecord tenancy, long question, boolean hasShares) {
+    Answer.Builder answer =
+        Answer.newBuilder()
+            .setTenancy(tenancy.getId())
+            .setTenancyMillis(tenancy.getTerms().getLengthMillis())
+            .setRoundedTerm(ledger.history.roundedTermOf(leadership.term()));
+    if (hasShares) {
+      answer.setOpening(fullResultOf(batchZeroOf(tenancy), Verdict.APPLIED));
+    }
+    leadership.answer(Address.host(tenancy.getHost()), question, answer);
   }
 
   /**
@@ -428,16 +468,13 @@ public final class Shard implements Machine {
                       UnusedNames.awaitedClaims(steps, command.getDeferredClaimsList()),
                       verdict));
         }
-        case OPEN -> {
-          var answer =
-              Answer.newBuilder()
-                  .setTenancy(ledger.tenancies.open(host, command.getOpen()))
-                  .setTenancyMillis(command.getOpen().getLengthMillis())
-                  .setRoundedTerm(ledger.history.roundedTermOf(leadership.term()));
-          answers.add(() -> leadership.answer(Address.host(host), command.getQuestion(), answer));
-        }
+        case OPEN -> answers.add(applyOpen(command, entry.getFormat()));
         case END -> {
-          ledger.end(command.getEnd().getTenancy(), command.getEnd().getLastBatch());
+          // They hear of their new shares before edges hear the roster, and send them the calls.
+          for (TenancyRecord heir :
+              ledger.end(command.getEnd().getTenancy(), command.getEnd().getLastBatch())) {
+            answers.add(() -> reportUnasked(heir));
+          }
           batcher.tenanciesEnded(id -> ledger.tenancies.find(id) == null);
           mayHaveEnded = true;
         }
@@ -491,6 +528,26 @@ public final class Shard implements Machine {
    * too. A host does not release or claim an object until it has that answer.
    */
   private void report(String host, Batch batch, List<Operation> claims, Verdict verdict) {
+    BatchResult.Builder result = fullResultOf(batch, verdict);
+    if (verdict == Verdict.APPLIED) {
+      claims.forEach(claim -> result.addClaims(outcomeOf(claim, host, batch.getTenancy())));
+    }
+    parts.outbox().send(Address.host(host), result.build());
+  }
+
+  /**
+   * This answers batch 0, which no host awaits, so it cannot stand in for a lost answer with the
+   * outcomes of claims.
+   */
+  private void reportUnasked(TenancyRecord tenancy) {
+    report(tenancy.getHost(), batchZeroOf(tenancy), List.of(), Verdict.APPLIED);
+  }
+
+  private static Batch batchZeroOf(TenancyRecord tenancy) {
+    return Batch.newBuilder().setTenancy(tenancy.getId()).build();
+  }
+
+  private BatchResult.Builder fullResultOf(Batch batch, Verdict verdict) {
     BatchResult.Builder result =
         resultOf(batch, verdict)
             .setHoldsMessages(backups.holdsMessages())
@@ -501,10 +558,7 @@ public final class Shard implements Machine {
             .setAllowedBytesPerSecond(archive == null ? 0 : archive.allowedBytesPerSecond())
             .setLeaderNanos(loop.nanoTime());
     ledger.heirs.describe(batch.getTenancy(), result);
-    if (verdict == Verdict.APPLIED) {
-      claims.forEach(claim -> result.addClaims(outcomeOf(claim, host, batch.getTenancy())));
-    }
-    parts.outbox().send(Address.host(host), result.build());
+    return result;
   }
 
   private ClaimResult.Builder outcomeOf(Operation claim, String host, long claimant) {
@@ -592,15 +646,13 @@ public final class Shard implements Machine {
 
   /**
    * A host whose tenancy is shorter than a commit is told the present commit time. It can then open
-   * a longer one without waiting for the next commit. The warning answers batch 0, which no host
-   * awaits, so it cannot stand in for a lost answer with the outcomes of claims.
+   * a longer one without waiting for the next commit.
    */
   private void warnOfSlowCommits() {
     long commitMillis = NANOSECONDS.toMillis(batcher.commitNanos());
     for (TenancyRecord tenancy : ledger.tenancies.alive()) {
       if (commitMillis > tenancy.getTerms().getLengthMillis()) {
-        Batch none = Batch.newBuilder().setTenancy(tenancy.getId()).build();
-        report(tenancy.getHost(), none, List.of(), Verdict.APPLIED);
+        reportUnasked(tenancy);
       }
     }
   }

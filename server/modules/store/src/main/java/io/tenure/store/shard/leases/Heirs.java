@@ -148,8 +148,11 @@ public final class Heirs {
   /**
    * Passes each share of a tenancy that has just ended to one that is next in line for it. A
    * tenancy of the same host goes first, since that host has come back. Otherwise the oldest does.
+   *
+   * @return the tenancies that have got any
    */
-  public void ended(TenancyRecord tenancy) {
+  public List<TenancyRecord> ended(TenancyRecord tenancy) {
+    List<TenancyRecord> successors = new ArrayList<>();
     Heir late = byTenancy.remove(tenancy.getId());
     if (late != null) {
       late.shares.and(open);
@@ -162,10 +165,14 @@ public final class Heirs {
         passed.and(successor.succeedsTo);
         successor.shares.or(passed);
         late.shares.andNot(passed);
+        if (!passed.isEmpty()) {
+          successors.add(tenancies.find(id));
+        }
       }
       isChanged = true;
     }
     reindex();
+    return successors;
   }
 
   /** Tells a tenancy which shares it has, could take, and must give up. */

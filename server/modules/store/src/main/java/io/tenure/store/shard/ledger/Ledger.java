@@ -216,13 +216,14 @@ public final class Ledger {
     return Math.max(lease.getEpoch(), claimant.getTerms().getEpochFloor()) + 1;
   }
 
-  /** Frees a tenancy's leases and passes on its shares, unless a later batch has renewed it. */
-  public void end(long tenancy, long lastBatch) {
+  /**
+   * Frees a tenancy's leases and passes on its shares, unless a later batch has renewed it. Returns
+   * the tenancies that have got any.
+   */
+  public List<TenancyRecord> end(long tenancy, long lastBatch) {
     TenancyRecord before = tenancies.find(tenancy);
     tenancies.end(tenancy, lastBatch);
-    if (before != null && tenancies.find(tenancy) == null) {
-      heirs.ended(before);
-    }
+    return before != null && tenancies.find(tenancy) == null ? heirs.ended(before) : List.of();
   }
 
   private void release(String object, long tenancy, long epoch) {
