@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,7 +104,7 @@ class ColdWriteTest {
     assertThat(bench.nowMillis() - startedMillis).isLessThan(10_000);
   }
 
-  /** One host's shares pass to its neighbour. When both are lost, a standby has to claim first. */
+  /** One host's shares pass to its neighbour. When both are lost, they go to a standby. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void hostsAreLostAndCallsAreResent_theirResultsComeWithTheLeases(int lostHosts) {
@@ -119,6 +120,44 @@ class ColdWriteTest {
     assertThat(lost.stream().map(name -> write(name, key).value().toStringUtf8()))
         .containsOnly("1");
     assertThat(cluster.meters.counter("tenure.host.key.lookups").count()).isZero();
+  }
+
+  /** The calls come in a bunch once home's tenancies have ended, and none is claimed in the log. */
+  @Test
+  void allHostsAtHomeAreLost_theStandbyStartsEvenItsFirstObjectsFromLooks() {
+    NAMES.forEach(name -> write(name, ""));
+    cluster.hosts.subList(0, 2).forEach(SimNode::kill);
+    bench.world.runFor(2000);
+
+    assertThat(claimsInTheLogForWritesTo(NAMES)).isZero();
+  }
+
+  /**
+   * The neighbour is idle, so no result of a batch would tell it of its new shares in time. A call
+   * may still overtake the shard's word.
+   */
+  @Test
+  void oneHostIsLost_itsIdleNeighbourStartsItsObjectsFromLooks() {
+    SimNode doomed = cluster.hosts.getFirst();
+    List<String> lost =
+        NAMES.stream().filter(name -> write(name, "").owner().equals(doomed.info.getId())).toList();
+    doomed.kill();
+
+    assertThat(claimsInTheLogForWritesTo(lost)).isLessThan(lost.size() / 4.0);
+  }
+
+  private double claimsInTheLogForWritesTo(List<String> objects) {
+    double before = claimsInTheLog();
+    List<Result> results = new ArrayList<>();
+    objects.forEach(name -> send(name, "", results::add));
+    bench.world.runFor(5000);
+    assertThat(results).isNotEmpty().hasSameSizeAs(objects).allMatch(it -> it.code() == Code.OK);
+    return claimsInTheLog() - before;
+  }
+
+  private double claimsInTheLog() {
+    return cluster.meters.counter("tenure.host.claims").count()
+        - cluster.meters.counter("tenure.host.claims.inherited").count();
   }
 
   /** How much longer a first write takes than one that follows it at once. */
@@ -140,10 +179,14 @@ class ColdWriteTest {
     return bench.nowMillis() - startedMillis;
   }
 
+  private void send(String object, String key, Consumer<Result> then) {
+    var add = new Invocation(object, "add", ByteString.copyFromUtf8("{}"), false, key, "", false);
+    cluster.laneOf(cluster.edges.getFirst()).call(new Client(), add, then);
+  }
+
   private Result write(String object, String key) {
     List<Result> results = new ArrayList<>();
-    var add = new Invocation(object, "add", ByteString.copyFromUtf8("{}"), false, key, "", false);
-    cluster.laneOf(cluster.edges.getFirst()).call(new Client(), add, results::add);
+    send(object, key, results::add);
     while (results.isEmpty()) {
       bench.world.runFor(1);
     }

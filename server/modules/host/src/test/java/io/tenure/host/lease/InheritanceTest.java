@@ -6,9 +6,11 @@ import com.google.protobuf.ByteString;
 import io.tenure.host.StubbedHost;
 import io.tenure.loop.ManualLoop;
 import io.tenure.runtime.Turns;
+import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
 import io.tenure.wire.Contested;
 import io.tenure.wire.Reply;
+import io.tenure.wire.Shares;
 import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -145,6 +147,22 @@ class InheritanceTest {
     loop.runFor(500);
 
     assertThat(host.gaveUpShares).isTrue();
+  }
+
+  @Test
+  void unaskedResultFromBeforeAShareWasGivenUpComesLate_theShareStaysGivenUp() {
+    becomeHeir();
+    host.setNodeIsCatchingUp(true);
+    loop.runFor(1000);
+
+    BatchResult.Builder early = BatchResult.newBuilder().setShard(StubbedHost.SHARD).setTenancy(1);
+    early.setVerdict(BatchResult.Verdict.APPLIED).setShares(Shares.encode(Shares.all()));
+    host.hear(early.setIndex(1).build());
+    add("counter/x", "");
+    loop.runFor(100);
+
+    assertThat(replies).map(Reply::getStatus).containsExactly(Status.OK);
+    assertThat(host.looks).isEmpty();
   }
 
   private double commitsInOneRoundTrip() {

@@ -41,6 +41,9 @@ public final class LoneShard {
   private long tenancy;
   private long batches;
 
+  /** That of the entries that it applies from now on. */
+  int format;
+
   public LoneShard(Duration keyWindow) {
     this(keyWindow, new ManualLoop().wallMillis());
   }
@@ -57,7 +60,8 @@ public final class LoneShard {
     for (long left = time.toMillis(); left > 0; left -= 50) {
       loop.runFor(Math.min(left, 50));
       while (!isCutOff && !proposed.isEmpty()) {
-        shard.apply(table.appliedIndex() + 1, proposed.remove());
+        ByteString stamp = ShardEntry.newBuilder().setFormat(format).build().toByteString();
+        shard.apply(table.appliedIndex() + 1, proposed.remove().concat(stamp));
       }
       loop.runFor(0);
     }
