@@ -6,7 +6,6 @@ import io.tenure.host.commit.SendTime;
 import io.tenure.host.lease.ClaimPolicy;
 import io.tenure.host.lease.ClaimQueue;
 import io.tenure.host.lease.HeldShares;
-import io.tenure.host.lease.Starvation;
 import io.tenure.host.object.Activation;
 import io.tenure.host.object.Activations;
 import io.tenure.host.object.DeploymentFence;
@@ -174,8 +173,7 @@ public final class ShardClient implements DeploymentFence.ShardView {
 
   /** Any other host would do better, even one that declines too. */
   public boolean isLate() {
-    return lateRenewals.arePersistent()
-        || shared.claimPolicy().starvation() == Starvation.State.STANDING_ASIDE;
+    return lateRenewals.arePersistent() || shared.claimPolicy().hasRespite();
   }
 
   private boolean isHomeLedFromAfar() {

@@ -5,6 +5,7 @@ import io.tenure.wire.ClusterMap;
 import io.tenure.wire.TransferOrder;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Where other groups are, by the cluster map. A shard needs that to move objects. */
 public interface GroupLocator {
@@ -57,6 +58,14 @@ public interface GroupLocator {
   /** The host that should run an object of this shard, if the map names one. */
   default Optional<String> rightfulHost(int shard, String object) {
     return Optional.empty();
+  }
+
+  /**
+   * The member beside the hosts that take most of a shard's objects, if these are all that still
+   * serve it. It is empty while any of those is at home.
+   */
+  default String standInOf(int shard, Stream<String> servingHosts) {
+    return "";
   }
 
   /** Whether the shard has no replicas any more, and so will never answer. */
