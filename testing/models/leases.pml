@@ -3,7 +3,8 @@
  *
  * The shard is its committed log, so one step applies one entry. A batch that has been sent, and
  * the answer to one that has been applied, may arrive at any later time or never; a host may stand
- * still between any two steps. Each inline names the code that it stands for.
+ * still between any two steps. Each inline names the code that it stands for. An opening that renews
+ * its tenancy (Tenancy.opened) is a first batch with a renewal in it.
  *
  * The object's state is the history of who wrote it: a 1, and then one bit for each write. So a
  * fork shows, and one state came before another if it is a prefix of it.
