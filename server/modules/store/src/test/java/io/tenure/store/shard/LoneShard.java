@@ -41,6 +41,9 @@ public final class LoneShard {
   private long tenancy;
   private long batches;
 
+  /** That of the entries that it applies from now on. */
+  int format;
+
   public LoneShard(Duration keyWindow) {
     this(keyWindow, new ManualLoop().wallMillis());
   }
@@ -57,7 +60,8 @@ public final class LoneShard {
     for (long left = time.toMillis(); left > 0; left -= 50) {
       loop.runFor(Math.min(left, 50));
       while (!isCutOff && !proposed.isEmpty()) {
-        shard.apply(table.appliedIndex() + 1, proposed.remove());
+        ByteString stamp = ShardEntry.newBuilder().setFormat(format).build().toByteString();
+        shard.apply(table.appliedIndex() + 1, proposed.remove().concat(stamp));
       }
       loop.runFor(0);
     }
@@ -74,7 +78,12 @@ public final class LoneShard {
   }
 
   public List<Answer> answers() {
-    return sent.stream().filter(Answer.class::isInstance).map(Answer.class::cast).toList();
+    return sent(Answer.class);
+  }
+
+  /** What has been sent since the last question or batch came. */
+  <T> List<T> sent(Class<T> kind) {
+    return sent.stream().filter(kind::isInstance).map(kind::cast).toList();
   }
 
   /** Applies one entry at once. */
@@ -170,6 +179,6 @@ public final class LoneShard {
     sent.clear();
     shard.receive(Address.host("host"), message);
     pass(Duration.ofMillis(5));
-    return sent.stream().filter(reply::isInstance).map(reply::cast).toList().getLast();
+    return sent(reply).getLast();
   }
 }
