@@ -22,3 +22,6 @@ Neither is a deadlock. No fix has been tried. Clients' requests are served in th
 `BankStormTest.withoutAnyFault_noCallTimesOut_expectedToFail` plays calm seeds until one breaks the rule, and demands every other check of each. It used to name one seed and its transfers.
 The test first used seed 1355, which stopped breaking the rule when the new data path changed the timing. Seed 540 was then the first calm seed from 5 on that broke it. It stopped doing so once [a method that has timed out let others pass](../late-hosts.md), and 1355 was again the first. An hour later other transfers timed out in it, so the test now makes that search itself.
 Seed 1115 breaks it at 56c454a7, but no longer with the changes up to 0ee33212. Those were not aimed at this bug, and have probably only shifted its timing.
+
+The search used to run in parallel over all seeds up to 10,000, so the seeds that it met depended on the machine's cores. It now plays a hundred at a time, in order.
+On seven cores it had met seed 8250 of a24f3ed5, in which the transfer `t51` got no final answer at all, without any fault. That was not traced, and may be a graver form of this bug.

@@ -52,7 +52,15 @@ class BankStormTest {
    */
   @Test
   void withoutAnyFault_noCallTimesOut_expectedToFail() {
-    assertThat(LongStream.range(201, 10_000).parallel().anyMatch(BankStorm::timesOutWithoutFault))
+    assertThat(LongStream.range(0, 98).anyMatch(it -> timeoutsInHundredFrom(201 + 100 * it) > 0))
         .isTrue();
+  }
+
+  /** All are played, so which seeds a run meets does not depend on its cores. */
+  private static long timeoutsInHundredFrom(long seed) {
+    return LongStream.range(seed, seed + 100)
+        .parallel()
+        .filter(BankStorm::timesOutWithoutFault)
+        .count();
   }
 }
