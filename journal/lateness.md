@@ -51,9 +51,10 @@ In the last, the first objects left after 8 s, and the last after 22 s. The p99 
 
 ## The lead of a shard on such a machine
 
-A write passes its shard's leader twice: as a batch, and as the follower's acknowledgement. If the host is on the same paused machine, it shares those two waits. So moving only the objects spares a write nothing, and adds a hop. `PausedHosts` therefore asks five times as much of a host that leads a shard, where taking half of the machine's work away matters.
+A write passes its shard's leader twice: as a batch, and as the follower's acknowledgement. If the host is on the same paused machine, it shares those two waits. So moving only the objects spares a write nothing, and adds a hop. We first moved them all the same if the pauses were long, since the machine then has less to do. With `LEADS=1 PAUSE_MS=100`, the script's p99 was 135 ms before the move and 135 ms after it. So `PausedHosts` now leaves such a host alone, and it is relieved only if it falls behind.
+**The cluster at full size had a host and a leader on each of its 15 machines, so this change does not shorten its tail.** It does so where hosts run apart from stores, and then only for the hosts' part.
 
-Moving the lead does not pay either. The next replica is 30 ms or more away, and its nearest follower is the same paused machine. So [the rule for slow leaders](slow-leaders.md) stays, which acts from 40 ms on. To get away from shorter pauses, a shard would need a second replica at home that is up to date and can take the first one's vote.
+Moving the lead does not pay either. The next replica is 30 ms or more away, and its nearest follower is the same paused machine. So [the rule for slow leaders](slow-leaders.md) stays, which acts from 40 ms on. To get away from shorter pauses, a shard would need a second replica at home that is up to date and can take the first one's vote. Draining the store does that today, but copies its tables from the slow machine, and takes about as long as stolen time stays in one place.
 
 ## What is left
 

@@ -1,7 +1,8 @@
 // Happens: one of a region's three hosts loses a third of its time, in pauses of 60 ms, as under a
 //   busy hypervisor. It keeps up, so it keeps its objects, and their writes are the cluster's tail.
 // Should: its neighbours take them, so that the p99 is as before, and they return once it is well.
-// With WANDER=15 the pauses go on to the next host every 15 s. With LEADS=1 each host is a store too.
+// With WANDER=15 the pauses go on to the next host every 15 s. With LEADS=1 each host is a store too,
+//   and the tail stays, since writes pass the shard's leader wherever their object is.
 // Needs four cores.
 const { check, defect, say, sleep, Cluster } = require("../lib");
 const { RTT } = require("../lib/outage");
@@ -11,6 +12,7 @@ const { throttle } = require("./lib/slow-host");
 const RATE = Number(process.env.RATE ?? 1000);
 const OBJECTS = Number(process.env.OBJECTS ?? 6000);
 const WANDER = Number(process.env.WANDER ?? 0);
+const PAUSE_MS = Number(process.env.PAUSE_MS ?? 60);
 const HOST = process.env.LEADS ? "host,store" : "host";
 
 check(async () => {
@@ -40,8 +42,8 @@ check(async () => {
     return p99;
   }
   async function pause(host, seconds) {
-    say(`${host.id} is paused for 60 ms in every 180`);
-    const throttler = throttle(host.child.pid, { stopMs: 60, runMs: 120 });
+    say(`${host.id} is paused for ${PAUSE_MS} ms in every ${PAUSE_MS + 120}`);
+    const throttler = throttle(host.child.pid, { stopMs: PAUSE_MS, runMs: 120 });
     let p99;
     for (let passed = 0; passed < seconds; passed += 5) p99 = await p99After(5);
     throttler.kill("SIGKILL");

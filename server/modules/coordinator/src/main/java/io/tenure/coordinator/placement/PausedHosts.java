@@ -19,11 +19,6 @@ final class PausedHosts {
   /** How much longer than twice its neighbours' a host's mean wait must be. */
   private static final int LEAST_EXCESS_MICROS = 2000;
 
-  /**
-   * Writes would still pass the machine, as their shard's leader. It would only have less to do.
-   */
-  private static final int LEAST_EXCESS_BESIDE_LEADER_MICROS = 10_000;
-
   // These count the seconds in which it was paused, less those in which it was not.
   private static final int SHORTEST_PROOF = 8;
   private static final int LONGEST_PROOF = 256;
@@ -63,12 +58,8 @@ final class PausedHosts {
       long usualMicros = waits.get((waits.size() - 1) / 2);
       long excessMicros = microsOf(host) - 2 * usualMicros;
       // Without its objects it has less to do, so it must do clearly better to get them back.
-      int divisor = isPaused(idOf(host)) ? 2 : 1;
-      boolean isLate =
-          excessMicros > LEAST_EXCESS_MICROS / divisor
-              && (excessMicros > LEAST_EXCESS_BESIDE_LEADER_MICROS / divisor
-                  || !isFirstToLead(idOf(host), layout));
-      note(idOf(host), isLate);
+      int leastMicros = isPaused(idOf(host)) ? LEAST_EXCESS_MICROS / 2 : LEAST_EXCESS_MICROS;
+      note(idOf(host), excessMicros > leastMicros && !isFirstToLead(idOf(host), layout));
     }
     calmSamples++;
     if (calmSamples >= CALM_SAMPLES_TO_HALVE_PROOF) {
@@ -96,6 +87,7 @@ final class PausedHosts {
     }
   }
 
+  /** Its objects' writes would still pass the machine, and meet the same pauses there. */
   private static boolean isFirstToLead(String host, Layout layout) {
     return layout.groups(Group.Kind.SHARD).stream()
         .anyMatch(shard -> shard.getMembersList().indexOf(host) == 0);

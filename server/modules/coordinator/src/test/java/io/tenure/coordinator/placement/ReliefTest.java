@@ -212,16 +212,13 @@ class ReliefTest {
   }
 
   @Test
-  void pausedHostLeadsAShard_itKeepsItsObjectsUnlessThePausesAreLong() {
+  void pausedHostLeadsAShard_itKeepsItsObjects() {
     map.getGroupsBuilder(0).addMembers("a3");
-    isPaused("a3", 6000);
-    pass(60);
-    assertThat(relief.partOf("a3")).isOne();
-
     isPaused("a3", 20_000);
-    pass(10);
 
-    assertThat(relief.partOf("a3")).isZero();
+    pass(60);
+
+    assertThat(relief.partOf("a3")).isOne();
   }
 
   @ParameterizedTest
