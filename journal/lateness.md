@@ -47,6 +47,7 @@ These are single runs on five cores of a machine whose other cores were overload
 | `paused-host-makes-the-tail`: a write's p99 in ms, which is 40 without pauses | 95 until the objects moved | 42 |
 
 In the last, the first objects left after 8 s, and the last after 22 s. The p99 rose by 10 ms during the move. All were back 15 s after the pauses had ended.
+When the pauses went on to the next host every 15 s, the objects moved once, in vain, and then stayed for five more spells. The p99 was 95 to 99 ms during that move and 92 to 95 without.
 
 
 ## The lead of a shard on such a machine

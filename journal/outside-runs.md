@@ -696,3 +696,17 @@ So of the four commands, only `known` kept every promise. No run lost or doubled
 `--pin --cores 2 --rate 1200 --faults known` at 8b5ee55e **kept every promise that it exercised,** with 733,917 requests. The longest owed wait was 3.6 s, in `all-killed:503`. The longest wait of any kind was 18.7 s in that same fault, since the check owes nothing while nodes are not ready.
 
 It had ten cores of its own, but the machine's other cores ran the suite and then defect scripts. It is the first run in which the launcher gave these nodes only the quick compiler. The other three commands have not run whole on this code.
+
+## Where the 18.7 s of `all-killed:503` go
+
+`--cores 2 --rate 800 --warm 10 --faults all-killed:503` ran twice on five shared cores, with only the quick compiler, and kept every promise that it exercised. A build ran on the same cores during the first, whose longest wait was 23.5 s, and 5.2 s owed. The second had 19.3 s, and 5.8 s owed:
+
+| | s |
+|---|--:|
+| The fault keeps the last node down, and the restart gate has to hear from it | 9.5 |
+| That node's process starts | 4.2 |
+| The map's group is let in, and elects | 1.0 |
+| The other groups have the map confirmed, are let in, and elect | 1.1 |
+| Cold nodes on full cores start the probed objects | 3.5 |
+
+So objects took writes within 4 s of their shard having a leader, and nothing was changed. The rehearsal still took up to a quarter of a core on each node in the first three of those seconds.

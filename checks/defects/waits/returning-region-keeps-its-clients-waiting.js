@@ -1,9 +1,8 @@
 // Happens: a region of one small node is killed, and comes back under load. Its clients return as soon as /readyz/edge passes, and then wait longer than when it died.
 // Should: no write waits longer because of the return than because of the loss. It needs five cores.
-const { check, defect, sleep, say, until, request } = require('../lib');
+const { check, defect, sleep, say, until, request, newKey } = require('../lib');
 const { RTT, confine, startCluster } = require('../lib/outage');
 const { Wire, Load, metrics } = require('../stress/lib/load');
-const { newKey } = require('../lib');
 
 const EVERY_ROLE = 'edge,host,store,coordinator', OBJECTS = 3000, RATE = Number(process.env.RATE ?? 700), AWAY_S = 25;
 

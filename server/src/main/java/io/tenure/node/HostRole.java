@@ -205,7 +205,7 @@ final class HostRole {
         : Optional.empty();
   }
 
-  private boolean isLoadReturning() {
+  boolean isLoadReturning() {
     return returningLoad.filter(ReturningLoad::isUnderWay).isPresent();
   }
 

@@ -232,7 +232,11 @@ final class Node implements NodeControls {
 
   @Override
   public List<String> edgeObstacles() {
-    return isDraining() ? List.of(DRAINING) : orWarmUp(edgeTroubles());
+    List<String> obstacles = isDraining() ? List.of(DRAINING) : orWarmUp(edgeTroubles());
+    boolean areServedElsewhere = host.filter(HostRole::isLoadReturning).isPresent();
+    return obstacles.isEmpty() && warmUp.keepsClientsAway(areServedElsewhere, areReplicasStarting())
+        ? List.of("this node is warming up, while other hosts run its objects")
+        : obstacles;
   }
 
   @Override

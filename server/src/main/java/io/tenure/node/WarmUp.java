@@ -58,6 +58,7 @@ final class WarmUp {
   private final Duration longestPause;
   private final Supplier<CpuLoad> cpuLoad;
   private volatile boolean isCold;
+  private volatile boolean hasInvitedClients;
 
   /** A node that is not to warm up is never cold. */
   WarmUp(boolean isWanted) {
@@ -83,6 +84,21 @@ final class WarmUp {
    */
   boolean holdsUpReadiness(Duration uptime) {
     return isCold() && uptime.compareTo(LONGEST_UNREADY) < 0;
+  }
+
+  /**
+   * Whether balancers should leave the node's clients where they are, though it could serve. They
+   * return all at once, and on full cores a cold edge serves a small part of them. After one no, it
+   * always says no.
+   *
+   * @param areServedElsewhere other hosts have many calls for its objects, so other edges are up
+   */
+  boolean keepsClientsAway(boolean areServedElsewhere, boolean areReplicasStarting) {
+    boolean lacksCores = areReplicasStarting && cpuLoad.get() == CpuLoad.FULL;
+    if (!areServedElsewhere || !(isCold() || lacksCores)) {
+      hasInvitedClients = true;
+    }
+    return !hasInvitedClients;
   }
 
   /**
