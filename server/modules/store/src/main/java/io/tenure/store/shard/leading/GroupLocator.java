@@ -83,7 +83,7 @@ public interface GroupLocator {
     return 0;
   }
 
-  /** Only its jurisdictions and its purges are read. */
+  /** Only its jurisdictions, its purges and its time-outs are read. */
   default ClusterMap map() {
     return ClusterMap.getDefaultInstance();
   }

@@ -11,7 +11,7 @@ import io.tenure.wire.Answer;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Question;
-import java.time.Duration;
+import io.tenure.wire.Timeouts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -43,9 +43,6 @@ public final class HomeProofs {
 
   /** An answer is kept until its host claims again. One that is dropped is asked for afresh. */
   private static final int MOST_ANSWERS = 16 * MOST_ASKED;
-
-  /** With a tick's delay, this is still less than an asker waits before it doubts the leader. */
-  private static final long PATIENCE_NANOS = Duration.ofMillis(300).toNanos();
 
   private static final int MOST_AWAITED = 4 * MOST_ASKED;
 
@@ -133,9 +130,17 @@ public final class HomeProofs {
   }
 
   public void tick() {
-    while (!waits.isEmpty() && loop.nanoTime() - waits.getFirst().sinceNanos > PATIENCE_NANOS) {
+    while (!waits.isEmpty() && loop.nanoTime() - waits.getFirst().sinceNanos > patienceNanos()) {
       end(waits.getFirst());
     }
+  }
+
+  /**
+   * A proof takes two round trips, to the directory's leader and for its commit, and this allows
+   * three of the longest. A look that gives up too soon costs its names one or two commits more.
+   */
+  private long patienceNanos() {
+    return Timeouts.of(groups.map()).commitNanos() * 3 / 2;
   }
 
   private void end(Wait wait) {
