@@ -333,6 +333,16 @@ class LaneTest {
   }
 
   @Test
+  void lostObjectsHaveNoHints_theirGuessesAreTakeoversToo() {
+    for (String object : loseHostTwo().limit(TAKEOVERS + 500).toList()) {
+      var add = new Invocation(object, "add", ByteString.EMPTY, false, "", "", false);
+      lane.call(new Client(), add, results::add);
+    }
+
+    assertThat(calls()).hasSize(TAKEOVERS).allMatch(Call::getGuessed);
+  }
+
+  @Test
   void oneLostObjectHasThousandsOfCalls_theyTakeOnePlace() {
     List<String> lost = loseHostTwo().limit(2).toList();
     for (int i = 0; i < TAKEOVERS; i++) {

@@ -164,11 +164,11 @@ public abstract class RoutedCall extends PendingCall {
         retries == lostOnTheWay && decliners.isEmpty()
             ? router.guesses.make(invocation)
             : Optional.empty();
-    if (guess.isPresent()) {
+    if (guess.isEmpty()) {
+      router.homes.find(object(), () -> !isFinished(), this::found);
+    } else if (tryToTakePlace(guess.get().shard())) {
       crewShard = guess.get().shard();
       send(guess.get(), /* mayDecline= */ true);
-    } else {
-      router.homes.find(object(), () -> !isFinished(), this::found);
     }
   }
 
@@ -203,11 +203,8 @@ public abstract class RoutedCall extends PendingCall {
   }
 
   private void sendToCandidate(int servingShard, int callShard) {
-    if (takeoverShard == 0 && callShard != 0 && !isNewName && hasLostItsHost(callShard)) {
-      if (!router.takeovers.begin(this, object(), callShard)) {
-        return;
-      }
-      takeoverShard = callShard;
+    if (!tryToTakePlace(callShard)) {
+      return;
     }
     Optional<Candidates.Candidate> chosen =
         router.candidates.choose(object(), servingShard, decliners);
@@ -218,6 +215,17 @@ public abstract class RoutedCall extends PendingCall {
       retries = Math.max(retries, PROMPT_RETRIES);
       retry();
     }
+  }
+
+  /** Returns false if the call is a takeover, and has to wait for its turn among those. */
+  private boolean tryToTakePlace(int callShard) {
+    if (takeoverShard == 0 && callShard != 0 && !isNewName && hasLostItsHost(callShard)) {
+      if (!router.takeovers.begin(this, object(), callShard)) {
+        return false;
+      }
+      takeoverShard = callShard;
+    }
+    return true;
   }
 
   private boolean hasLostItsHost(int servingShard) {
