@@ -38,6 +38,7 @@ It is an ordinary hand-over, and no rule of Raft or of leases has changed, so th
 
 A site guessed only at hosts of its nearest region, and only on a call's first attempt. With that region gone it asked the directory about every object, first at a replica that was gone too.
 It now sends the guess to the refuge, whose host checks it against a copy next door. An attempt that was lost with its gateway no longer ends the guessing. A wrong guess is dearer there, so the site does this only while most of its guesses are right.
+At first these guesses went past [the limit on takeovers](pacing-takeovers.md). Now any guess at a lost host's object takes a place there.
 
 ## Lookups leave a silent replica
 
@@ -59,7 +60,19 @@ These are simulated times in ms, with each change added to those above it.
 
 With a lost host and store, the longest wait fell from 4,171 to 1,992 ms by the third change, and a frozen gateway costs 1,128. We tuned to c only. Losing a or e, the waiting calls are answered after 2,500 ms at most, and takeovers are as near to their distances.
 
-REAL
+## On real processes
+
+These are leads from six cores of a busy machine. Five regions had one node and three shards each, and one site. Region c froze with 3,000 objects under 600 requests a second, and the calls to them had 550 connections, which is about the full size's ratio. No request failed.
+
+| | a24f3ed5 | With these changes |
+|---|---|---|
+| Half of the objects are back, s | 4.3; 4.2 | 4.0; 3.7; 3.5 |
+| The last is back, s | 6.6; 6.6 | 5.3; 5.0; 4.8 |
+| The longest wait after a thaw at 9 s, in one run, s | 1.2 | 0.8 |
+
+The first of the three new runs had a trace and a simulation beside it. It showed the hand-overs 0.1 to 0.25 s after the elections, and later takeovers of 240 to 520 ms.
+With 8,000 objects and 2,000 requests a second, the cores were nearly full, and one run each took 9.8 and 7.0 s. A build ran beside the first, so that gain is overstated.
+**These runs do not show the full size's 15 s.** Their sites had hints for most objects, and their regions had one store, where that cluster's had three to wait for.
 
 ## What is left
 

@@ -6,7 +6,7 @@
 
 **Cause.** A look at a new name waits at the shard for the directory's proof, but it gave up after a fixed 300 ms. A proof takes two round trips. The name was then claimed in the log, put off for want of the proof, and claimed again.
 
-**Fix.** The wait follows the cluster's time-outs, and is 600 ms by default. COLD
+**Fix.** The wait follows the cluster's time-outs, and is 600 ms by default. The same load then took 307 ms at the median and 317 at p99, where 02eea3b8 took 471 and 622. Each figure is one run on a busy machine.
 
 **Cost.** While a partition is down, new names of other partitions that share a look with one of its names wait that much longer.
 

@@ -70,7 +70,8 @@ class AlarmTimersTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void ownerCrashes_theNextMakesUpTheTicks_andIsPunctualAgain(long seed) {
-    // A slow turn, a lost entry or a delayed reading would make ticks late, however good the timers.
+    // A slow turn, a lost entry or a delayed reading would make ticks late, however good the
+    // timers.
     bench = new Workbench(seed, Game.class);
     bench.cluster.network.hasHiccups = false;
     bench.cluster.fixedTurnNanos = 2_000_000;

@@ -17,6 +17,7 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.Carried;
 import io.tenure.wire.Events;
+import io.tenure.wire.Ping;
 import io.tenure.wire.Question;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
@@ -100,7 +101,11 @@ class GatewaysTest {
     IntStream.range(0, 100).forEach(i -> write(site, "tape/" + i, ""));
 
     assertThat(sentIf(it -> isFrom(site, it) && it.message() instanceof Question)).isEmpty();
-    assertThat(sentIf(it -> isFrom(site, it) && it.message() instanceof Carried)).hasSize(100);
+    // A call that takes over 0.4 s, as one may that opens a tenancy, also has its host pinged.
+    assertThat(sentIf(it -> isFrom(site, it) && it.message() instanceof Carried))
+        .flatMap(it -> messagesIn((Carried) it.message()))
+        .filteredOn(it -> !(it instanceof Ping))
+        .hasSize(100);
   }
 
   @Test
