@@ -2,6 +2,8 @@ package io.tenure.api.spi;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.sql.Timestamp;
 import java.time.LocalDate;
@@ -228,6 +230,17 @@ public final class JsonMapping {
     @Override
     public boolean hasIgnoreMarker(MapperConfig<?> config, AnnotatedMember member) {
       return false;
+    }
+
+    @Override
+    public JsonProperty.Access findPropertyAccess(MapperConfig<?> config, Annotated member) {
+      return null;
+    }
+
+    @Override
+    public JsonIgnoreProperties.Value findPropertyIgnoralByName(
+        MapperConfig<?> config, Annotated place) {
+      return super.findPropertyIgnoralByName(config, place).withoutIgnored();
     }
   }
 

@@ -44,9 +44,9 @@ public final class WholeReading {
   }
 
   /**
-   * The same, but a member with {@code @JsonIgnore} gets its value if the JSON has one, as that of
-   * an import does. A class may have no mapping at all without that annotation, and is then read
-   * with it.
+   * The same, but a member that an annotation keeps out of JSON gets its value if the JSON has one,
+   * as that of an import does. A class may have no mapping at all without that annotation, and is
+   * then read with it.
    */
   public static Object readStored(String json, Type type, AbsentMembers rule) {
     try {

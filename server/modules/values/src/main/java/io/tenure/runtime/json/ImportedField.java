@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.runtime.shapes.Place;
 import io.tenure.runtime.shapes.Place.Language;
 import io.tenure.runtime.shapes.Shape;
+import io.tenure.runtime.values.Tree;
 import io.tenure.runtime.values.ValueCodec;
 import io.tenure.runtime.values.ValueJson;
 import java.util.HashSet;
@@ -54,14 +55,16 @@ public final class ImportedField {
         versions.isEmpty() || versions.contains(version),
         "the deployed code reads only its versions " + versions);
     if (language == Language.JAVA) {
-      require(notes.equals(Notes.NONE), "only a TypeScript value has 'notes'");
+      require(notes.ofScript().isEmpty(), "only a TypeScript value has such 'notes'");
       require(kind == Place.Kind.CELL || !json.equals("null"), "Java stores no null there");
-      return ValueCodec.ofJson(ByteString.copyFromUtf8(json), version);
+      return notes.hasFields()
+          ? ofFields(json, version, notes)
+          : ValueCodec.ofJson(ByteString.copyFromUtf8(json), version);
     }
     Tree value = Tree.parse(json);
     Set<String> stored = new HashSet<>();
     IllegalArgumentException misfit = null;
-    for (List<Shape> shapes : versions.isEmpty() ? List.of(ANYTHING) : shapesOf(version)) {
+    for (List<Shape> shapes : shapesOf(version)) {
       try {
         stored.add(Marks.withVersion(ScriptPlacing.of(value, shapes, notes), version));
       } catch (IllegalArgumentException e) {
@@ -73,6 +76,15 @@ public final class ImportedField {
     }
     require(stored.size() == 1, "the deployed code has several types for it, which store it apart");
     return asScriptText(stored.iterator().next());
+  }
+
+  private ByteString ofFields(String json, int version, Notes notes) {
+    Tree value = Tree.parse(json);
+    List<List<Shape>> fitting =
+        shapesOf(version).stream().filter(it -> JavaForms.mayShowAs(it, value)).toList();
+    require(!fitting.isEmpty(), "it does not fit its declared type");
+    fitting.forEach(it -> JavaDoubts.requireNone(value, it, notes));
+    return ValueCodec.ofShownJson(ByteString.copyFromUtf8(json), version);
   }
 
   /** For a value that names no version. */
@@ -137,10 +149,12 @@ public final class ImportedField {
   }
 
   private List<List<Shape>> shapesOf(int version) {
-    return declarations.stream()
-        .filter(it -> it.containsKey(version))
-        .map(it -> it.get(version))
-        .toList();
+    return versions.isEmpty()
+        ? List.of(ANYTHING)
+        : declarations.stream()
+            .filter(it -> it.containsKey(version))
+            .map(it -> it.get(version))
+            .toList();
   }
 
   private static void require(boolean holds, String otherwise) {

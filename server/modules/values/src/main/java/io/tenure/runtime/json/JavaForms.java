@@ -1,10 +1,12 @@
 package io.tenure.runtime.json;
 
-import io.tenure.runtime.json.Tree.Items;
-import io.tenure.runtime.json.Tree.Literal;
-import io.tenure.runtime.json.Tree.Members;
-import io.tenure.runtime.json.Tree.Text;
 import io.tenure.runtime.shapes.Shape;
+import io.tenure.runtime.values.ShownJson;
+import io.tenure.runtime.values.Tree;
+import io.tenure.runtime.values.Tree.Items;
+import io.tenure.runtime.values.Tree.Literal;
+import io.tenure.runtime.values.Tree.Members;
+import io.tenure.runtime.values.Tree.Text;
 import java.util.List;
 import java.util.Map;
 
@@ -25,7 +27,8 @@ record JavaForms(List<Shape> table) {
                 default -> true;
               };
           case Shape.Struct struct ->
-              json instanceof Members(Map<String, Tree> members) && mayHave(struct, members);
+              json instanceof Members(Map<String, Tree> members)
+                  && (members.containsKey(ShownJson.TYPE) || mayHave(struct, members));
           case Shape.Container(String name, List<Integer> parts, _) when name.equals("List") ->
               json instanceof Items(List<Tree> items)
                   && items.stream().allMatch(it -> mayShowAs(parts.getFirst(), it));

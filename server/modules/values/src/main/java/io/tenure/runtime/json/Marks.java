@@ -1,11 +1,13 @@
 package io.tenure.runtime.json;
 
 import io.tenure.runtime.Limits;
-import io.tenure.runtime.json.Tree.Items;
-import io.tenure.runtime.json.Tree.Literal;
-import io.tenure.runtime.json.Tree.Members;
-import io.tenure.runtime.json.Tree.Text;
 import io.tenure.runtime.values.JsonText;
+import io.tenure.runtime.values.Tree;
+import io.tenure.runtime.values.Tree.Items;
+import io.tenure.runtime.values.Tree.Literal;
+import io.tenure.runtime.values.Tree.Members;
+import io.tenure.runtime.values.Tree.Text;
+import io.tenure.runtime.values.Unshown;
 import io.tenure.runtime.values.ValueCodec;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -14,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * TypeScript stores JSON text, in which {@code {"$": kind, "v": content}} marks what JSON lacks.
@@ -152,6 +155,38 @@ final class Marks {
       case "Set", "Uint8Array", "Buffer" -> plain(content);
       default -> withoutUndefined(members);
     };
+  }
+
+  /** Finds the marks that {@link #plain} turns into what could be something else. */
+  static void findUnshown(Tree stored, String place, Consumer<Unshown> found) {
+    String kind = kindOf(stored);
+    Tree content = kind.isEmpty() ? stored : ((Members) stored).byName().get("v");
+    switch (kind) {
+      case "null" -> {}
+      case "Object", "Dictionary" -> findAmongMembers(pairsIn(content), found);
+      case "" -> {
+        if (stored instanceof Members(Map<String, Tree> members)) {
+          findAmongMembers(members, found);
+        } else {
+          partsOf(stored).forEach(it -> findUnshown(it, place, found));
+        }
+      }
+      default -> {
+        found.accept(
+            new Unshown(
+                kind.equals("Buffer") || kind.equals("Uint8Array") ? "bytes" : kind, place));
+        findUnshown(content, place, found);
+      }
+    }
+  }
+
+  private static void findAmongMembers(Map<String, Tree> members, Consumer<Unshown> found) {
+    members.forEach(
+        (name, member) -> {
+          if (!kindOf(member).equals("undefined")) {
+            findUnshown(member, name, found);
+          }
+        });
   }
 
   private static Tree numberIn(Text text) {

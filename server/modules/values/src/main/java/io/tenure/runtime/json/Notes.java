@@ -1,8 +1,11 @@
 package io.tenure.runtime.json;
 
-import io.tenure.runtime.json.Tree.Items;
-import io.tenure.runtime.json.Tree.Members;
-import io.tenure.runtime.json.Tree.Text;
+import io.tenure.runtime.values.Tree;
+import io.tenure.runtime.values.Tree.Items;
+import io.tenure.runtime.values.Tree.Members;
+import io.tenure.runtime.values.Tree.Text;
+import io.tenure.runtime.values.Unshown;
+import io.tenure.runtime.values.ValueJson;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -12,13 +15,15 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * What a TypeScript value says beyond its plain JSON and its declared type, and what an edited line
- * must therefore carry. These are its writer's notes (see typescript/src/values/fit.ts), and the
- * classes of its bytes if any are a {@code Buffer}.
+ * What a value says beyond its plain JSON, and what an edited line must therefore carry. These are
+ * its {@link Unshown} parts. A Java value adds that its JSON has its fields. A TypeScript value
+ * adds its writer's notes (see typescript/src/values/fit.ts), and the classes of its bytes if any
+ * are a {@code Buffer}.
  */
 public record Notes(Set<String> texts) {
   public static final Notes NONE = new Notes(Set.of());
 
+  private static final String FIELDS = "fields";
   private static final String BUFFER = "Buffer";
   private static final String BYTES = "Uint8Array";
 
@@ -29,9 +34,19 @@ public record Notes(Set<String> texts) {
             .orElseThrow(() -> new IllegalArgumentException("'notes' must be a list of strings")));
   }
 
+  static Notes of(ValueJson.Shown shown) {
+    if (!shown.hasFields()) {
+      return NONE;
+    }
+    Set<String> texts = new LinkedHashSet<>(Set.of(FIELDS));
+    shown.unshown().forEach(it -> texts.add(it.toString()));
+    return new Notes(texts);
+  }
+
   static Notes of(Tree stored) {
     Set<String> texts = new LinkedHashSet<>();
     collect(stored, texts);
+    Marks.findUnshown(stored, Unshown.WHOLE, it -> texts.add(it.toString()));
     if (!texts.contains(BUFFER)) {
       texts.remove(BYTES);
     }
@@ -69,6 +84,25 @@ public record Notes(Set<String> texts) {
     return new Items(texts.stream().<Tree>map(Text::new).toList());
   }
 
+  boolean hasFields() {
+    return texts.contains(FIELDS);
+  }
+
+  boolean has(Unshown part) {
+    return texts.contains(part.toString());
+  }
+
+  List<Unshown> unshown() {
+    return texts.stream().flatMap(it -> Unshown.parse(it).stream()).toList();
+  }
+
+  /** Those that mean something only to TypeScript. */
+  Set<String> ofScript() {
+    Set<String> own = new LinkedHashSet<>(texts);
+    own.removeIf(it -> it.equals(FIELDS) || Unshown.parse(it).isPresent());
+    return own;
+  }
+
   /** The kind of mark for the value's bytes. It is empty if they were of both classes. */
   Optional<String> classOfBytes() {
     return texts.contains(BUFFER)
@@ -81,6 +115,11 @@ public record Notes(Set<String> texts) {
     return texts.contains("+" + member);
   }
 
+  /** Whether the writer knew that this number is no constant of its enum, as flags are not. */
+  boolean explainsUnnamed(Tree value) {
+    return value instanceof Tree.Literal it && it.isNumber() && texts.contains("#" + it.json());
+  }
+
   /** The same for a member that is absent. A note has the route to it, which is not compared. */
   boolean mayExplainAbsent(String member) {
     return texts.stream()
@@ -90,7 +129,7 @@ public record Notes(Set<String> texts) {
 
   /** A reader takes them from any mark. A value without an object needs none. */
   Tree addTo(Tree stored) {
-    Set<String> writers = new LinkedHashSet<>(texts);
+    Set<String> writers = ofScript();
     writers.removeAll(Set.of(BUFFER, BYTES));
     return writers.isEmpty() ? stored : inFirstObject(stored, listOf(writers)).orElse(stored);
   }

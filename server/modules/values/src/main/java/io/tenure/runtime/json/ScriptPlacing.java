@@ -1,12 +1,14 @@
 package io.tenure.runtime.json;
 
 import io.tenure.runtime.Limits;
-import io.tenure.runtime.json.Tree.Items;
-import io.tenure.runtime.json.Tree.Literal;
-import io.tenure.runtime.json.Tree.Members;
-import io.tenure.runtime.json.Tree.Text;
 import io.tenure.runtime.shapes.Shape;
 import io.tenure.runtime.values.JsonText;
+import io.tenure.runtime.values.Tree;
+import io.tenure.runtime.values.Tree.Items;
+import io.tenure.runtime.values.Tree.Literal;
+import io.tenure.runtime.values.Tree.Members;
+import io.tenure.runtime.values.Tree.Text;
+import io.tenure.runtime.values.Unshown;
 import java.math.BigInteger;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -25,6 +27,8 @@ import java.util.OptionalInt;
 /**
  * Turns plain JSON into what TypeScript would have stored for a declared type: the reverse of
  * {@link Marks#plain}. Among a union's options, the one counts that needs the fewest conversions.
+ * One that the notes name for its place is none, so that JSON which may have been either is
+ * refused.
  */
 final class ScriptPlacing {
   /** The position of a shape that takes anything, such as that of an undeclared member. */
@@ -32,6 +36,9 @@ final class ScriptPlacing {
 
   /** An option that declares a member is better than any that would only keep it. */
   private static final long COST_OF_UNDECLARED_MEMBER = Limits.VALUE_BYTES;
+
+  private static final List<String> UNSHOWN_KINDS =
+      List.of("Date", "Map", "Set", "bytes", "bigint", "number", "undefined");
 
   private static final int SAFE_INTEGER_BITS = 53;
   private static final long LATEST_DATE_SECONDS = 8_640_000_000_000L;
@@ -56,6 +63,9 @@ final class ScriptPlacing {
   /** Without these, each option of a recursive union would place all below it again. */
   private final Map<Integer, IdentityHashMap<Tree, Object>> choices = new HashMap<>();
 
+  /** The name of the member in which the present part lies. */
+  private String member = Unshown.WHOLE;
+
   private ScriptPlacing(List<Shape> table, Notes notes) {
     this.table = table;
     this.notes = notes;
@@ -78,13 +88,45 @@ final class ScriptPlacing {
       case Shape.Union union -> asUnion(value, position, union);
       case Shape.Container container -> asContainer(value, container);
       case Shape.Struct struct -> asStruct(value, struct);
-      case Shape.Any _, Shape.Variants _ ->
-          switch (value) {
-            case Items items -> asArray(items, List.of(ANY));
-            case Members _ -> asStruct(value, new Shape.Struct(Map.of(), OptionalInt.of(ANY)));
-            default -> new Placed(value, 0);
-          };
+      case Shape.Any _, Shape.Variants _ -> asAnything(value);
     };
+  }
+
+  private Placed asAnything(Tree value) throws Misfit {
+    for (String kind : UNSHOWN_KINDS) {
+      var part = new Unshown(kind, member);
+      if (notes.has(part) && mayShow(value, kind)) {
+        throw new Misfit("", part.objection());
+      }
+    }
+    return switch (value) {
+      case Items items -> asArray(items, List.of(ANY));
+      case Members _ -> asStruct(value, new Shape.Struct(Map.of(), OptionalInt.of(ANY)));
+      default -> new Placed(value, 0);
+    };
+  }
+
+  private boolean mayShow(Tree value, String kind) {
+    return switch (value) {
+      case Items _ -> kind.equals("Set");
+      case Members _ -> kind.equals("Map");
+      case Text text -> fromText(text, kind) != null;
+      case Literal literal -> !kind.equals("number") && fromLiteral(literal, kind) != null;
+    };
+  }
+
+  private long costOfBecoming(String kind) {
+    return notes.has(new Unshown(kind, member)) ? 0 : 1;
+  }
+
+  private Placed placeMember(String name, Tree value, int position) throws Misfit {
+    String outer = member;
+    member = name;
+    try {
+      return placePart(name, value, position);
+    } finally {
+      member = outer;
+    }
   }
 
   private Placed placePart(Object step, Tree value, int position) throws Misfit {
@@ -106,7 +148,7 @@ final class ScriptPlacing {
           default -> null;
         };
     require(stored != null, "is not of the type " + name);
-    return new Placed(stored, stored.equals(value) ? 0 : 1);
+    return new Placed(stored, stored.equals(value) ? 0 : costOfBecoming(name));
   }
 
   /** Null if it is not of that type. */
@@ -118,7 +160,7 @@ final class ScriptPlacing {
         case "bytes" -> {
           byte[] bytes = Base64.getDecoder().decode(text.value());
           yield Marks.of(
-              notes.classOfBytes().orElseThrow(),
+              notes.classOfBytes().orElse(type),
               new Text(Base64.getEncoder().encodeToString(bytes)));
         }
         case "Date" -> {
@@ -197,7 +239,14 @@ final class ScriptPlacing {
       }
     }
     if (best == null) {
-      return nearest;
+      boolean isOfFlags =
+          notes.explainsUnnamed(value)
+              && union.options().stream()
+                  .anyMatch(
+                      it ->
+                          table.get(it) instanceof Shape.Constant constant
+                              && constant.scalar().equals("number"));
+      return isOfFlags ? new Placed(value, 0) : nearest;
     }
     return isCertain ? best : new Misfit("", "could be of more than one of its declared types");
   }
@@ -215,7 +264,7 @@ final class ScriptPlacing {
     }
     var scalars = items.stream().filter(it -> it instanceof Text || it instanceof Literal).toList();
     require(new HashSet<>(scalars).size() == scalars.size(), "is a Set, and has an element twice");
-    return new Placed(Marks.of("Set", array.stored()), array.cost() + 1);
+    return new Placed(Marks.of("Set", array.stored()), array.cost() + costOfBecoming("Set"));
   }
 
   private Placed asArray(Items value, List<Integer> parts) throws Misfit {
@@ -233,7 +282,7 @@ final class ScriptPlacing {
   private Placed asMap(Tree value, int keys, int values) throws Misfit {
     require(value instanceof Members, "is no object, as a Map must be");
     List<Tree> pairs = new ArrayList<>();
-    long cost = 1;
+    long cost = costOfBecoming("Map");
     for (Map.Entry<String, Tree> entry : ((Members) value).byName().entrySet()) {
       Placed key = asKey(entry.getKey(), keys);
       Placed part = placePart(entry.getKey(), entry.getValue(), values);
@@ -269,10 +318,10 @@ final class ScriptPlacing {
     requireNoRenamedMember(members, shape);
     Map<String, Tree> stored = new LinkedHashMap<>();
     long cost = 0;
-    for (Map.Entry<String, Tree> member : members.entrySet()) {
-      OptionalInt position = shape.shapeOf(member.getKey());
-      Placed part = placePart(member.getKey(), member.getValue(), position.orElse(ANY));
-      stored.put(member.getKey(), part.stored());
+    for (Map.Entry<String, Tree> each : members.entrySet()) {
+      OptionalInt position = shape.shapeOf(each.getKey());
+      Placed part = placeMember(each.getKey(), each.getValue(), position.orElse(ANY));
+      stored.put(each.getKey(), part.stored());
       cost += part.cost() + (position.isEmpty() ? COST_OF_UNDECLARED_MEMBER : 0);
     }
     return new Placed(Marks.object(stored), cost);

@@ -2,6 +2,7 @@ package io.tenure.runtime.json;
 
 import com.google.protobuf.ByteString;
 import io.tenure.runtime.shapes.Place.Language;
+import io.tenure.runtime.values.Tree;
 import io.tenure.runtime.values.ValueCodec;
 import io.tenure.runtime.values.ValueJson;
 import java.util.Optional;
@@ -21,7 +22,8 @@ public record ShownValue(String json, OptionalInt version, Notes notes, boolean 
    * @param language that of its type. It is asked only for text that may have TypeScript's marks
    */
   public static Optional<ShownValue> of(ByteString stored, Supplier<Optional<Language>> language) {
-    Optional<String> json = ValueJson.of(stored);
+    Optional<ValueJson.Shown> shown = ValueJson.show(stored);
+    Optional<String> json = shown.map(ValueJson.Shown::json);
     boolean isText = ValueJson.isText(stored);
     if (json.isPresent() && isText && Marks.mayBeIn(json.get())) {
       Optional<Language> known = language.get();
@@ -31,8 +33,10 @@ public record ShownValue(String json, OptionalInt version, Notes notes, boolean 
         return withoutMarks(json.get());
       }
     }
-    return json.map(
-        it -> new ShownValue(it, OptionalInt.of(ValueCodec.versionOf(stored)), Notes.NONE, isText));
+    return shown.map(
+        it ->
+            new ShownValue(
+                it.json(), OptionalInt.of(ValueCodec.versionOf(stored)), Notes.of(it), isText));
   }
 
   private static Optional<ShownValue> withoutMarks(String stored) {

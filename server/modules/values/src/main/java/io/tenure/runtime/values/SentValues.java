@@ -46,7 +46,7 @@ public final class SentValues {
    * @throws UnfitValue if the type would change or lose any part of it
    */
   public static Object read(ByteString json, Type type) {
-    return StoredJson.read(json.toStringUtf8(), type);
+    return StoredJson.readSent(json.toStringUtf8(), type);
   }
 
   /**

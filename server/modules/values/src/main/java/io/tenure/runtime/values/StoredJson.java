@@ -3,6 +3,7 @@ package io.tenure.runtime.values;
 import io.tenure.api.spi.RefusedMember;
 import io.tenure.api.spi.WholeReading;
 import java.lang.reflect.Type;
+import java.util.function.Supplier;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 
@@ -14,8 +15,17 @@ final class StoredJson {
   private StoredJson() {}
 
   static Object read(String json, Type type) {
+    return explained(() -> WholeReading.readStored(json, type, SentDefaults.RULE));
+  }
+
+  /** For JSON from another object, which has no say in the members that a class keeps out of it. */
+  static Object readSent(String json, Type type) {
+    return explained(() -> WholeReading.read(json, type, SentDefaults.RULE));
+  }
+
+  private static Object explained(Supplier<Object> reading) {
     try {
-      return WholeReading.readStored(json, type, SentDefaults.RULE);
+      return reading.get();
     } catch (RefusedMember e) {
       throw UnfitValue.of("it " + e.predicate(), e);
     } catch (JacksonException e) {

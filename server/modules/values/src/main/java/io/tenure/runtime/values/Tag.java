@@ -57,6 +57,9 @@ final class Tag {
    */
   static final int JSON = 20;
 
+  /** The same for an edited value that {@link ValueJson} has shown. {@link ShownJson} reads it. */
+  static final int SHOWN_JSON = 21;
+
   /** Added to the tag of a value to which a {@link #REFERENCE} points. */
   static final int REFERENCED = 0x40;
 

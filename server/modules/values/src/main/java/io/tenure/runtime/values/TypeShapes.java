@@ -31,7 +31,7 @@ public final class TypeShapes {
   private static final int MAX_SHAPES = 5_000;
 
   /** Such a value names its own class, so the declared type says nothing of its members. */
-  private static final Shape OF_ANY_CLASS = new Shape.Scalar("Object or open type");
+  public static final Shape OF_ANY_CLASS = new Shape.Scalar("Object or open type");
 
   private static final Shape WHOLE_NUMBER = new Shape.Scalar("whole number");
   private static final Shape KOTLIN_DURATION = new Shape.Scalar("kotlin.time.Duration");

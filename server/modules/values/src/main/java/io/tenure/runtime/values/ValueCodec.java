@@ -15,7 +15,8 @@ import java.util.function.Consumer;
  * <p>A stored value starts with a marker byte and its version, which counts the migrations of its
  * field from 1. A tagged value follows, and then any {@link Notes}. Anything without the marker is
  * JSON text, of version 1. Early releases stored all values so, and a field of type {@link Json}
- * still does. An import stores JSON of a later version under {@link Tag#JSON}.
+ * still does. An import stores JSON of a later version under {@link Tag#JSON}, and an edited value
+ * under {@link Tag#SHOWN_JSON}.
  */
 public final class ValueCodec {
   public static final int FIRST_VERSION = 1;
@@ -60,12 +61,25 @@ public final class ValueCodec {
 
   /** The stored value that a type reads from this JSON, as of that version. */
   public static ByteString ofJson(ByteString json, int version) {
+    return version == FIRST_VERSION ? json : tagged(Tag.JSON, json, version);
+  }
+
+  /** The same for JSON that has the fields of a tagged value, as {@link ValueJson} shows them. */
+  public static ByteString ofShownJson(ByteString json, int version) {
+    return tagged(Tag.SHOWN_JSON, json, version);
+  }
+
+  private static ByteString tagged(int tag, ByteString json, int version) {
     if (version > Byte.MAX_VALUE) {
       throw new IllegalArgumentException("Java has no such version");
     }
-    return version == FIRST_VERSION
-        ? json
-        : ByteString.copyFrom(new byte[] {MARKER, (byte) version, Tag.JSON}).concat(json);
+    return ByteString.copyFrom(new byte[] {MARKER, (byte) version, (byte) tag}).concat(json);
+  }
+
+  static boolean isShownJson(ByteString stored) {
+    return stored.size() > TAG_AT
+        && stored.byteAt(0) == MARKER
+        && stored.byteAt(TAG_AT) == Tag.SHOWN_JSON;
   }
 
   /** Null unless the value is stored as JSON text. */
@@ -73,9 +87,8 @@ public final class ValueCodec {
     if (stored.byteAt(0) != MARKER) {
       return stored;
     }
-    return stored.size() > TAG_AT && stored.byteAt(TAG_AT) == Tag.JSON
-        ? stored.substring(TAG_AT + 1)
-        : null;
+    int tag = stored.size() > TAG_AT ? stored.byteAt(TAG_AT) : Tag.NULL;
+    return tag == Tag.JSON || tag == Tag.SHOWN_JSON ? stored.substring(TAG_AT + 1) : null;
   }
 
   /**
@@ -130,6 +143,8 @@ public final class ValueCodec {
       return read(stored, isMigrating, onDropped);
     } else if (isJson) {
       return json.equals(JSON_NULL) ? null : JsonTexts.trusted(json.toStringUtf8());
+    } else if (isShownJson(stored)) {
+      return read(ShownJson.toTagged(json.toStringUtf8(), type), isMigrating, onDropped);
     }
     return StoredJson.read(json.toStringUtf8(), type.generic);
   }

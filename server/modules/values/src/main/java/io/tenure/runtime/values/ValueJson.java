@@ -8,8 +8,10 @@ import java.math.BigInteger;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalAmount;
 import java.util.Base64;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import tools.jackson.databind.JsonNode;
 
@@ -31,7 +33,18 @@ public final class ValueJson {
   private final byte[] bytes;
   private final ByteSource in;
   private final StringBuilder text = new StringBuilder();
+  private final Set<Unshown> unshown = new LinkedHashSet<>();
+  private String place = Unshown.WHOLE;
   private int depth;
+
+  /** Whether the present part only stands for a converted value. */
+  private boolean isSimplified;
+
+  /**
+   * @param hasFields whether the JSON has the stored fields, and not what Jackson would write
+   * @param unshown the parts that {@link ShownJson} restores only with the help of a declared type
+   */
+  public record Shown(String json, boolean hasFields, Set<Unshown> unshown) {}
 
   private ValueJson(byte[] bytes) {
     this.bytes = bytes;
@@ -45,15 +58,24 @@ public final class ValueJson {
 
   /** Empty if the bytes are no whole value, or if its JSON would be far larger than any value. */
   public static Optional<String> of(ByteString stored) {
+    return show(stored).map(Shown::json);
+  }
+
+  public static Optional<Shown> show(ByteString stored) {
     ByteString text = stored.isEmpty() ? stored : ValueCodec.jsonIn(stored);
     if (text != null) {
-      return text.isValidUtf8() ? JsonText.compact(text.toStringUtf8()) : Optional.empty();
+      return Optional.of(text)
+          .filter(ByteString::isValidUtf8)
+          .flatMap(it -> JsonText.compact(it.toStringUtf8()))
+          .map(it -> new Shown(it, ValueCodec.isShownJson(stored), Set.of()));
     }
     try {
       var json = new ValueJson(stored.toByteArray());
       json.in.readFixed(2);
       json.addValue();
-      return json.in.hasOverrun() ? Optional.empty() : Optional.of(json.text.toString());
+      return json.in.hasOverrun()
+          ? Optional.empty()
+          : Optional.of(new Shown(json.text.toString(), true, json.unshown));
     } catch (RuntimeException _) {
       // Whoever has a host's key can store anything.
       return Optional.empty();
@@ -68,22 +90,52 @@ public final class ValueJson {
     switch (tag) {
       case Tag.NULL -> text.append("null");
       case Tag.STRUCT -> addEach("{", "}", this::addMember);
-      case Tag.ARRAY -> addEach("[", "]", this::addValue);
+      case Tag.ARRAY -> {
+        note("array");
+        addElements("[", "]", this::addValue);
+      }
       case Tag.CONTAINER -> addContainer();
       case Tag.CONVERTED -> addConverted();
       case Tag.ENUM -> JsonText.quote(in.readText(), text);
-      case Tag.BYTES -> JsonText.quote(Base64.getEncoder().encodeToString(in.readBytes()), text);
+      case Tag.BYTES -> {
+        note("bytes");
+        JsonText.quote(Base64.getEncoder().encodeToString(in.readBytes()), text);
+      }
       case Tag.SUBTYPE -> addOfSubtype(in.readText());
       case Tag.REFERENCE -> {
+        note(Unshown.SHARED);
         int offset = in.readCount();
         int next = in.position();
         in.seek(offset);
         addValue();
         in.seek(next);
       }
-      default -> addScalar(Scalars.read(tag, in));
+      default -> {
+        Object value = Scalars.read(tag, in);
+        if (!ShownJson.looksLikeItself(value)) {
+          note(value.getClass().getSimpleName());
+        }
+        addScalar(value);
+      }
     }
     depth--;
+  }
+
+  private void note(String kind) {
+    if (!isSimplified) {
+      unshown.add(new Unshown(kind, place));
+    }
+  }
+
+  private void at(String inner, Runnable adding) {
+    String outer = place;
+    place = inner;
+    adding.run();
+    place = outer;
+  }
+
+  private void addElements(String opening, String closing, Runnable addOne) {
+    at(place + Unshown.ELEMENT, () -> addEach(opening, closing, addOne));
   }
 
   private void addScalar(Object value) {
@@ -98,12 +150,14 @@ public final class ValueJson {
   }
 
   private void addMember() {
-    JsonText.quote(in.readText(), text).append(':');
-    addValue();
+    String name = in.readText();
+    JsonText.quote(name, text).append(':');
+    at(name, this::addValue);
   }
 
   private void addOfSubtype(String name) {
     if ((in.peek() & ~Tag.REFERENCED) != Tag.STRUCT) {
+      note(Unshown.SUBTYPE);
       addValue();
       return;
     }
@@ -118,16 +172,22 @@ public final class ValueJson {
 
   private void addContainer() {
     Container container = Container.withId(in.readByte());
+    if (container == Container.ACCESS_ORDERED_MAP
+        || (container.hasComparator && in.peek() != Tag.NULL)) {
+      note(Unshown.ORDER);
+    } else if (container != Container.LIST && container != Container.MAP) {
+      note(container.restored.getSimpleName());
+    }
     if (container.hasComparator) {
       ValueSkipper.skip(in);
     }
     if (container.holdsPairs) {
-      addEach("{", "}", this::addPair);
+      addElements("{", "}", this::addPair);
     } else if (container == Container.OPTIONAL || container == Container.ATOMIC_REFERENCE) {
       in.readCount();
-      addValue();
+      at(place + Unshown.ELEMENT, this::addValue);
     } else {
-      addEach("[", "]", this::addValue);
+      addElements("[", "]", this::addValue);
     }
   }
 
@@ -136,6 +196,7 @@ public final class ValueJson {
     int start = text.length();
     addValue();
     if (text.charAt(start) != '"') {
+      note("key");
       String key = text.substring(start);
       text.setLength(start);
       JsonText.quote(key, text);
@@ -147,10 +208,14 @@ public final class ValueJson {
   private void addConverted() {
     int start = in.position() - 1;
     Class<?> type = Conversions.withId(in.readByte()).type();
+    note(type == java.sql.Date.class ? type.getName() : type.getSimpleName());
     boolean isJson = type == Json.class || type == JsonNode.class;
     boolean isNumber = type == BigInteger.class || type == BigDecimal.class;
     if (!isJson && !isNumber && SHOWN_AS_TEXT.stream().noneMatch(it -> it.isAssignableFrom(type))) {
+      boolean wasSimplified = isSimplified;
+      isSimplified = true;
       addValue();
+      isSimplified = wasSimplified;
       return;
     }
     ValueSkipper.skip(in);

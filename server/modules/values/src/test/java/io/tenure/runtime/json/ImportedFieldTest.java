@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.protobuf.ByteString;
 import io.tenure.runtime.shapes.Place.Kind;
 import io.tenure.runtime.shapes.Place.Language;
 import io.tenure.runtime.shapes.Shape;
 import io.tenure.runtime.shapes.Shape.IfAbsent;
 import io.tenure.runtime.values.DeclaredTypes;
+import io.tenure.runtime.values.SentValues;
 import io.tenure.runtime.values.ValueCodec;
 import io.tenure.runtime.values.ValueJson;
 import java.util.ArrayList;
@@ -109,23 +111,75 @@ class ImportedFieldTest {
         .hasMessageContaining("may be a Buffer or a Uint8Array");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"$":"Date","v":0}          | Date
+          {"$":"Set","v":[1]}         | Set
+          {"$":"Map","v":[["a",1]]}   | Map
+          {"$":"bigint","v":"5"}      | bigint
+          {"$":"number","v":"NaN"}    | number
+          {"$":"Buffer","v":"aGk="}   | bytes
+          [{"$":"undefined","v":"undefined"}] | undefined
+          """)
+  void aPartOfNoDeclaredTypeIsBesideAnEdit_itIsRefused(String part, String kind) {
+    assertThatThrownBy(() -> edit(ANY, "{\"owner\":\"ann\",\"meta\":%s}".formatted(part)))
+        .hasMessageContaining("\"%s at meta\"".formatted(kind));
+  }
+
   @Test
-  void aDateOfNoDeclaredTypeIsBesideAnEdit_itStaysADate_expectedToFail() {
-    assertThat(edit(ANY, "[\"ann\",{\"$\":\"Date\",\"v\":0}]"))
-        .isEqualTo("[\"bob\",\"1970-01-01T00:00:00Z\"]");
+  void aDateIsDeclaredAndTextLikeItIsNot_bothStayWhatTheyWere() {
+    var made = Map.of("made", new Shape.Member(1, IfAbsent.UNKNOWN));
+    var field =
+        script(List.of(new Shape.Struct(made, OptionalInt.empty()), new Shape.Scalar("Date")));
+    String stored =
+        "{\"made\":{\"$\":\"Date\",\"v\":0},\"meta\":[\"ann\",\"1970-01-01T00:00:00Z\"]}";
+    assertThat(edit(field, stored)).isEqualTo(stored.replace("ann", "bob"));
+  }
+
+  @Test
+  void aUnionTakesTextOrBytes_editedTextStaysText_andBytesAreRefused() {
+    assertThat(edit(union("string bytes"), "\"anne\"")).isEqualTo("\"bobe\"");
+    assertThatThrownBy(() -> edit(union("string bytes"), "{\"$\":\"Buffer\",\"v\":\"aGk=\"}"))
+        .hasMessageContaining("more than one");
+  }
+
+  @Test
+  void aNumberCombinesAnEnumsFlags_itIsTakenOnlyWithItsNote() {
+    var rights = Map.of("rights", new Shape.Member(1, IfAbsent.UNKNOWN));
+    ImportedField field =
+        script(
+            List.of(
+                new Shape.Struct(rights, OptionalInt.empty()),
+                new Shape.Union(List.of(2, 3)),
+                new Shape.Constant("number", "1", "Read", null),
+                new Shape.Constant("number", "2", "Write", null)));
+    String stored = "{\"$\":\"Object\",\"v\":[[\"by\",\"ann\"],[\"rights\",3]],\"notes\":[\"#3\"]}";
+
+    assertThat(edit(field, stored)).isEqualTo(stored.replace("ann", "bob"));
+    assertThatThrownBy(() -> edit(field, stored.replace("#3", "#7")))
+        .hasMessageContaining("none of");
   }
 
   @JsonIgnoreProperties("hash")
-  record Account(String owner, String hash) {}
+  record Account(
+      String owner,
+      String hash,
+      @JsonProperty(access = JsonProperty.Access.READ_ONLY) long balance) {}
 
   @Test
-  void aStoredMemberIsNamedInJsonIgnoreProperties_itKeepsItsValue_expectedToFail() {
-    ByteString json = ByteString.copyFromUtf8("{\"owner\":\"ann\",\"hash\":\"secret\"}");
-    assertThatThrownBy(
-            () ->
-                assertThat(codecOf(Account.class).decode(json))
-                    .isEqualTo(new Account("ann", "secret")))
-        .isInstanceOf(AssertionError.class);
+  void annotationsKeepStoredMembersFromBeingRead_theyKeepTheirValues() {
+    ByteString json =
+        ByteString.copyFromUtf8("{\"owner\":\"ann\",\"hash\":\"secret\",\"balance\":7}");
+    assertThat(codecOf(Account.class).decode(json)).isEqualTo(new Account("ann", "secret", 7));
+  }
+
+  @Test
+  void anotherObjectSendsAMemberThatJsonIgnores_itIsNotFilled() {
+    ByteString json = ByteString.copyFromUtf8("{\"owner\":\"ann\",\"hash\":\"forged\"}");
+    assertThat(((Login) SentValues.read(json, Login.class)).hash).isEqualTo("unset");
   }
 
   @Test

@@ -1,7 +1,6 @@
-package io.tenure.runtime.json;
+package io.tenure.runtime.values;
 
 import io.tenure.runtime.Limits;
-import io.tenure.runtime.values.JsonText;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,7 +10,7 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 
 /** A JSON value whose numbers keep their digits. Each one's {@code toString} is its JSON. */
-sealed interface Tree {
+public sealed interface Tree {
   /** As deep as TypeScript stores. */
   int MOST_DEPTH = 502;
 
@@ -26,11 +25,11 @@ sealed interface Tree {
 
   /** A number, true, false or null. */
   record Literal(String json) implements Tree {
-    boolean isBoolean() {
+    public boolean isBoolean() {
       return json.equals("true") || json.equals("false");
     }
 
-    boolean isNumber() {
+    public boolean isNumber() {
       return !isBoolean() && !equals(NULL);
     }
 
