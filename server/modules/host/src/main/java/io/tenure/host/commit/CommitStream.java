@@ -59,9 +59,9 @@ public final class CommitStream {
    */
   private final Window window = new Window(BATCH_BYTES, WINDOW_BYTES);
 
-  private final Allowance allowance = new Allowance();
+  /** The commits that were expected to be large have half of the rate, and the others the rest. */
+  private final Allowance largeAllowance = new Allowance();
 
-  /** It leaves out the commits that were expected to be large, so their debt stops only them. */
   private final Allowance smallAllowance = new Allowance();
 
   private final double targetDelayNanos;
@@ -160,6 +160,7 @@ public final class CommitStream {
   public void countAsLarge(int commitBytes) {
     if (operations.count() == 0) {
       smallAllowance.spend(-commitBytes);
+      largeAllowance.spend(commitBytes);
     } else {
       openLargeBytes += commitBytes;
     }
@@ -167,7 +168,7 @@ public final class CommitStream {
 
   /** Whether the rate that the shard allows has been used up, for large commits or for others. */
   public boolean isOverdrawn(boolean isLarge) {
-    return (isLarge ? allowance : smallAllowance).isOverdrawn();
+    return (isLarge ? largeAllowance : smallAllowance).isOverdrawn();
   }
 
   public boolean hasRoom() {
@@ -229,8 +230,8 @@ public final class CommitStream {
 
   /** The shard's archive is behind, unless this is 0. */
   public void keepTo(long bytesPerSecond) {
-    allowance.set(bytesPerSecond, context.nanoTime());
-    smallAllowance.set(bytesPerSecond, context.nanoTime());
+    largeAllowance.set(Math.ceilDiv(bytesPerSecond, 2), context.nanoTime());
+    smallAllowance.set(Math.ceilDiv(bytesPerSecond, 2), context.nanoTime());
   }
 
   public void keepBeat(long periodNanos) {
@@ -332,7 +333,7 @@ public final class CommitStream {
     var now = new SendTime(lastSealedNanos, context.loop().wallMillis());
     inFlight.add(new Sent(batch, now));
     window.sent(batch.getSerializedSize());
-    allowance.spend(lastBytes);
+    largeAllowance.spend(openLargeBytes);
     smallAllowance.spend(lastBytes - openLargeBytes);
     openLargeBytes = 0;
     send(batch);

@@ -89,6 +89,20 @@ class CommitStreamTest {
     assertThat(statuses).containsExactly(Status.OK);
   }
 
+  @Test
+  void smallWritesHaveUsedUpTheRate_aLargeOneStillGetsItsTurn() {
+    call("chat/a", "post", POST);
+    host.allowedBytesPerSecond = 1;
+    call("counter/x", "add", ADD);
+    call("counter/x", "add", ADD);
+    statuses.clear();
+
+    call("counter/y", "add", ADD);
+    assertThat(statuses).isEmpty();
+    call("chat/a", "post", POST);
+    assertThat(statuses).containsExactly(Status.OK);
+  }
+
   private void call(String object, String method, ByteString arguments) {
     Call.Builder call = Call.newBuilder().setObject(object).setMethod(method);
     host.take(call.setShard(StubbedHost.SHARD).setArguments(arguments).build());
