@@ -112,12 +112,17 @@ public final class Scrub {
     return left.build();
   }
 
-  /** The same for a change to one of its rows or to its lease. */
+  /**
+   * The same for a change to one of its rows or to its lease. The purge's own deletions spell out
+   * the keys whose results they withdraw.
+   */
   public static Change ofEarlierLives(Change change, long erasures) {
     RowChange row = change.getRow();
-    return row.hasValue() && mayBeEarlier(row.getKey(), row.getValue(), erasures)
-        ? of(change)
-        : change;
+    boolean isEarlier =
+        row.hasValue()
+            ? mayBeEarlier(row.getKey(), row.getValue(), erasures)
+            : isResultOfOpaqueKey(row);
+    return isEarlier ? of(change) : change;
   }
 
   /**

@@ -33,6 +33,16 @@ class ScrubTest {
   }
 
   @Test
+  void aPurgeWithdrawsTheResultOfAnErasedLife_itsKeyIsNotLeft() {
+    byte[] key = Rows.markedKeyResult(1000, "order/1", "ann@example.com");
+    RowChange.Builder row = RowChange.newBuilder().setKey(ByteString.copyFrom(key));
+    Change withdrawal = Change.newBuilder().setObject("order/1").setRow(row).build();
+
+    assertThat(Scrub.ofEarlierLives(withdrawal, 1).getRow().getKey().toStringUtf8())
+        .doesNotContain("ann@");
+  }
+
+  @Test
   void anObjectHasGoneIntoAJurisdiction_noMarkSpellsOutItsKeys() {
     RowChange.Builder row = RowChange.newBuilder().setKey(MARK).setValue(ByteString.EMPTY);
     Change arrival = Change.newBuilder().setObject("order/1").setRow(row).build();
