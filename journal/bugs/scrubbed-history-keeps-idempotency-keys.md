@@ -14,7 +14,7 @@ The row of such a key's result is named after the key. The log records that row'
 
 Scrubbing replaces that change by one that does nothing.
 
-The mark of such a key spells it out too, so an object that has gone into a jurisdiction now loses those marks. An erased object needs its marks, and they would have to be turned into hashes. That is open.
+The mark of such a key spells it out too, so an object that has gone into a jurisdiction now loses those marks. An erased object needs its marks, so [those become hashes](erase-leaves-idempotency-keys.md).
 
 ## Cost
 
@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`ScrubTest`, which also has an expected failure for the marks.
+`ScrubTest`.

@@ -228,6 +228,24 @@ class ErasureTest {
     assertThat(found(Ward.FAREWELL + "1", cluster.node("a-node-1"))).isEmpty();
   }
 
+  @Test
+  void aTurnThatCalledIndependentlyHadTheTextInItsKey_noFileHasIt_andTheKeyIsStillRefused() {
+    start();
+    Call early = with(KEPT, ann, "knock").withKey("by-" + GONE);
+    edge().insist(with(KEPT, new Name("patient", "porter"), "admit")).value();
+    edge().insist(early).value();
+    Patience.await("the key in the archive")
+        .until(
+            () ->
+                !TextSearch.filesWith(GONE, List.of(cluster.folder().resolve("archive")))
+                    .isEmpty());
+
+    operator.run(0, "erase", "patient/" + ann.name(), "patient/desk");
+
+    assertThat(TextSearch.filesWith(GONE, List.of(cluster.folder()))).isEmpty();
+    assertThat(edge().insist(early).body()).contains("key_expired");
+  }
+
   private String nameOf(Name patient) {
     return edge().insist(patient.get("whoIsIt")).value().asString();
   }

@@ -66,6 +66,12 @@ public final class Patient extends DurableObject {
     }
   }
 
+  /** The call to the porter finds the turn half done. */
+  public void knock(String text) {
+    object(Patient.class, "desk").independently("note").call(Patient::admit, text);
+    object(Patient.class, "porter").call(Patient::letIn, text);
+  }
+
   public void dismiss(String text) {
     closeSocket("no-such-socket", "discharged", text);
   }

@@ -41,10 +41,18 @@ public final class Scrub {
       left.setLease(ofLease(piece.getLease()));
     }
     for (ObjectPiece.Row row : piece.getRowsList()) {
-      ofRow(row.getKey(), row.getValue())
-          .ifPresent(it -> left.addRows(row.toBuilder().setValue(it)));
+      addWhatIsLeft(row, left);
     }
     return left.build();
+  }
+
+  private static void addWhatIsLeft(ObjectPiece.Row row, ObjectPiece.Builder left) {
+    HashedKeys.hashForMark(row.getKey())
+        .ifPresentOrElse(
+            hash -> left.setKeyHashes(left.getKeyHashes().concat(hash)),
+            () ->
+                ofRow(row.getKey(), row.getValue())
+                    .ifPresent(it -> left.addRows(row.toBuilder().setValue(it))));
   }
 
   public static Change of(Change change) {
@@ -57,11 +65,27 @@ public final class Scrub {
         && (changesOnlyDroppedState(change.getRow()) || isResultOfOpaqueKey(change.getRow()))) {
       // The rows' keys are data too.
       return withoutRow(change);
+    } else if (isOfOneMark(change.getRow())) {
+      return ofMark(change);
     } else if (change.getRow().hasValue()) {
       RowChange.Builder row = left.getRowBuilder().clearValue();
       ofRow(row.getKey(), change.getRow().getValue()).ifPresent(row::setValue);
     }
     return left.build();
+  }
+
+  private static Change ofMark(Change change) {
+    if (!change.getRow().hasValue()) {
+      return withoutRow(change);
+    }
+    return HashedKeys.hashForMark(change.getRow().getKey())
+        .map(hash -> ByteString.copyFrom(Rows.hashedMark(change.getObject(), hash)))
+        .map(
+            key ->
+                change.toBuilder()
+                    .setRow(RowChange.newBuilder().setKey(key).setValue(ByteString.EMPTY))
+                    .build())
+        .orElse(change);
   }
 
   /**
@@ -77,10 +101,11 @@ public final class Scrub {
   }
 
   public static Change ofDeparted(Change change) {
-    RowChange row = change.getRow();
-    return change.hasRow() && row.getEnd().isEmpty() && isMark(row.getKey())
-        ? withoutRow(change)
-        : of(change);
+    return isOfOneMark(change.getRow()) ? withoutRow(change) : of(change);
+  }
+
+  private static boolean isOfOneMark(RowChange row) {
+    return row.getEnd().isEmpty() && isMark(row.getKey());
   }
 
   private static boolean isMark(ByteString key) {
@@ -103,8 +128,7 @@ public final class Scrub {
     ObjectPiece.Builder left = piece.toBuilder().clearRows();
     for (ObjectPiece.Row row : piece.getRowsList()) {
       if (mayBeEarlier(row.getKey(), row.getValue(), erasures)) {
-        ofRow(row.getKey(), row.getValue())
-            .ifPresent(it -> left.addRows(row.toBuilder().setValue(it)));
+        addWhatIsLeft(row, left);
       } else {
         left.addRows(row);
       }
@@ -121,7 +145,7 @@ public final class Scrub {
     boolean isEarlier =
         row.hasValue()
             ? mayBeEarlier(row.getKey(), row.getValue(), erasures)
-            : isResultOfOpaqueKey(row);
+            : isResultOfOpaqueKey(row) || isOfOneMark(row);
     return isEarlier ? of(change) : change;
   }
 
@@ -138,6 +162,8 @@ public final class Scrub {
 
   private static boolean mayBeEarlier(ByteString key, ByteString value, long erasures) {
     return switch (RowKey.of(key.toByteArray())) {
+      // A mark does not say of which life it is. Its hash refuses a later life's retry too.
+      case RowKey.KeyMarkRow _ -> true;
       case RowKey.KeyResultRow _, RowKey.HashedResultRow _ ->
           Records.parse(KeyRecord.parser(), value).getErasures() < erasures;
       case RowKey.SeriesRow(String object, int seriesBytes) ->

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.group.Records;
 import io.tenure.kv.Table;
 import io.tenure.store.shard.keys.KeyRecords;
+import io.tenure.store.shard.rows.HashedKeys;
 import io.tenure.store.shard.rows.RowKey;
 import io.tenure.store.shard.rows.Rows;
 import io.tenure.wire.Formats;
@@ -14,6 +15,8 @@ import io.tenure.wire.PurgeCommand;
 import io.tenure.wire.PurgeCommandOrBuilder;
 import io.tenure.wire.PurgeState;
 import io.tenure.wire.Status;
+import java.nio.ByteBuffer;
+import java.util.Optional;
 
 /** What the log's commands for purges do. No rule reads a clock or the map. */
 public final class PurgeRules {
@@ -75,6 +78,9 @@ public final class PurgeRules {
     byte[] stored = table.get(row);
     if (stored == null) {
       return;
+    } else if (RowKey.of(row) instanceof RowKey.KeyMarkRow(String object)) {
+      hashMark(object, ByteString.copyFrom(row), ByteBuffer.wrap(stored).getLong());
+      return;
     }
     KeyRecord record = Records.parse(KeyRecord.parser(), stored);
     boolean isOfTimedKey = RowKey.of(row) instanceof RowKey.KeyResultRow it && it.isOfTimedKey();
@@ -84,6 +90,16 @@ public final class PurgeRules {
       table.put(row, markOfWithdrawal().setMayHaveChangedOthers(isHalfDone).build().toByteArray());
     } else {
       table.put(table.newRow().add(row));
+    }
+  }
+
+  /** A mark that still has its result is a later life's, and says where that result is. */
+  private void hashMark(String object, ByteString mark, long filedMillis) {
+    String key = HashedKeys.keyInMark(mark).orElseThrow();
+    Optional<ByteString> hash = HashedKeys.hashForMark(mark);
+    if (hash.isPresent() && table.get(Rows.markedKeyResult(filedMillis, object, key)) == null) {
+      keys.adoptMarks(object, hash.get());
+      table.put(table.newRow().add(mark.toByteArray()));
     }
   }
 

@@ -9,6 +9,7 @@ import io.tenure.store.shard.rows.RowKey;
 import io.tenure.store.shard.rows.Rows;
 import io.tenure.store.shard.rows.ShareScan;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Formats;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Lease;
 import io.tenure.wire.ObjectNames;
@@ -42,6 +43,7 @@ final class PurgeRound implements AutoCloseable {
     BEGINNING,
     HANDING_ON,
     WITHDRAWING,
+    HASHING_MARKS,
     ENDING
   }
 
@@ -54,6 +56,10 @@ final class PurgeRound implements AutoCloseable {
   private final Map<String, Long> erased = new HashMap<>();
 
   private final List<String> prefixes;
+
+  /** A replica of format 5 would take a mark for a result. */
+  private final boolean hashesMarks;
+
   private Step step = Step.BEGINNING;
 
   /** Null unless a step is reading. */
@@ -74,6 +80,7 @@ final class PurgeRound implements AutoCloseable {
     this.moves = moves;
     this.round = map.getPurgeRound();
     this.prefixes = prefixes;
+    this.hashesMarks = map.getFormat() >= Formats.SIXTH;
     this.resumeNanos = moves.nanoTime();
     map.getPurgesList().stream()
         .filter(purge -> purge.getRound() == round)
@@ -96,7 +103,12 @@ final class PurgeRound implements AutoCloseable {
       propose(command);
     } else if (scan != null && !scan.hasEnded()) {
       scan.renewSnapshot();
-      scan.read(step == Step.HANDING_ON ? this::handOn : this::withdraw);
+      scan.read(
+          switch (step) {
+            case HANDING_ON -> this::handOn;
+            case HASHING_MARKS -> this::hashMarks;
+            default -> this::withdraw;
+          });
     } else {
       takeNextStep();
     }
@@ -107,7 +119,7 @@ final class PurgeRound implements AutoCloseable {
       case BEGINNING -> {
         if (moves.ledger.transfers.isIdle() && erased.keySet().stream().noneMatch(this::isMoving)) {
           step = Step.HANDING_ON;
-          scan = prefixes.isEmpty() ? null : scanFor(this::hasLeft);
+          scan = prefixes.isEmpty() ? null : scanFor(Rows.KEY_RESULT, this::hasLeft);
           // All that this leader has proposed so far is applied before the next step reads.
           propose(purging.newCommand().build());
         }
@@ -115,10 +127,18 @@ final class PurgeRound implements AutoCloseable {
       case HANDING_ON -> {
         step = Step.WITHDRAWING;
         boolean hasWork = !erased.isEmpty() || !prefixes.isEmpty();
-        scan = hasWork ? scanFor(it -> erased.containsKey(it) || hasLeft(it)) : null;
+        scan =
+            hasWork ? scanFor(Rows.KEY_RESULT, it -> erased.containsKey(it) || hasLeft(it)) : null;
         resumeNanos = moves.nanoTime() + (hasHandedOn ? BEFORE_WITHDRAWING_NANOS : 0);
       }
       case WITHDRAWING -> {
+        step = Step.HASHING_MARKS;
+        if (hashesMarks && !erased.isEmpty()) {
+          scan = scanFor(Rows.KEY_MARK, erased::containsKey);
+        }
+        advance();
+      }
+      case HASHING_MARKS -> {
         step = Step.ENDING;
         PurgeState.Builder end = moves.ledger.purges.state().toBuilder().setRound(round);
         propose(purging.newCommand().setEnd(end.addAllClosedPrefixes(prefixes)).build());
@@ -136,8 +156,8 @@ final class PurgeRound implements AutoCloseable {
     return prefixes.stream().anyMatch(prefix -> ObjectNames.hasPrefix(object, prefix));
   }
 
-  private ShareScan scanFor(Predicate<String> isWanted) {
-    return new ShareScan(parts, ShareTables.all(), List.of(Rows.KEY_RESULT), isWanted);
+  private ShareScan scanFor(char kind, Predicate<String> isWanted) {
+    return new ShareScan(parts, ShareTables.all(), List.of(kind), isWanted);
   }
 
   /**
@@ -169,13 +189,25 @@ final class PurgeRound implements AutoCloseable {
   }
 
   private void withdraw(List<ShareScan.Row> rows) {
-    List<ByteString> keys =
+    proposeWithdrawal(
         rows.stream()
             .filter(row -> hasLeft(row.key().object()) || isFromBeforeErasure(row))
             .map(ShareScan.Row::contents)
             .filter(row -> !PurgeRules.isWithdrawn(row.getValue()))
             .map(RowChange::getKey)
-            .toList();
+            .toList());
+  }
+
+  /** The marks stay for good, so they must not spell out the erased objects' keys. */
+  private void hashMarks(List<ShareScan.Row> rows) {
+    proposeWithdrawal(
+        rows.stream()
+            .filter(row -> row.key() instanceof RowKey.KeyMarkRow)
+            .map(row -> row.contents().getKey())
+            .toList());
+  }
+
+  private void proposeWithdrawal(List<ByteString> keys) {
     if (keys.isEmpty()) {
       advance();
     } else {

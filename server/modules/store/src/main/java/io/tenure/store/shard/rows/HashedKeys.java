@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import io.tenure.group.Records;
 import io.tenure.kv.Table;
+import io.tenure.legacy.OldKeys;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;
+import io.tenure.wire.KeySpellings;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Status;
 import java.nio.ByteBuffer;
@@ -89,6 +91,23 @@ public final class HashedKeys {
 
   public static ByteString hashOf(String key, MessageDigest sha256) {
     return ByteString.copyFrom(sha256.digest(key.getBytes(UTF_8)), 0, HASH_BYTES);
+  }
+
+  /**
+   * The hash that refuses the same calls as this mark, which spells out its key. Empty for any
+   * other row, and for a key whose form tells a host to look for {@link OldKeys}.
+   */
+  public static Optional<ByteString> hashForMark(ByteString row) {
+    return keyInMark(row)
+        .filter(key -> KeySpellings.usual(key).equals(key) && !OldKeys.mayBeCallersHash(key))
+        .map(key -> hashOf(key, newDigest()));
+  }
+
+  /** Empty unless the row is a mark that spells out its key. */
+  public static Optional<String> keyInMark(ByteString row) {
+    return RowKey.of(row.toByteArray()) instanceof RowKey.KeyMarkRow(String object)
+        ? Optional.of(row.substring(Rows.keyMark(object, "").length).toStringUtf8())
+        : Optional.empty();
   }
 
   /** Takes any number of hashes, one after another. */

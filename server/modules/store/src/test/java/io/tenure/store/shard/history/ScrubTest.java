@@ -3,10 +3,12 @@ package io.tenure.store.shard.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tenure.store.shard.rows.HashedKeys;
 import io.tenure.store.shard.rows.Rows;
 import io.tenure.wire.Change;
 import io.tenure.wire.ObjectPiece;
 import io.tenure.wire.RowChange;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,7 +54,27 @@ class ScrubTest {
   }
 
   @Test
-  void anObjectIsErased_noMarkSpellsOutItsKeys_expectedToFail() {
-    assertThat(Scrub.of(MARKED).getRows(0).getKey()).isEqualTo(MARK);
+  void anObjectIsErased_itsMarksBecomeHashes() {
+    ByteString hash = HashedKeys.hashOf("ann@example.com", HashedKeys.newDigest());
+    Change.Builder change = Change.newBuilder().setObject("order/1");
+    RowChange.Builder row = RowChange.newBuilder().setKey(MARK);
+    Change deletion = change.setRow(row).build();
+    Change arrival = change.setRow(row.setValue(ByteString.EMPTY)).build();
+
+    assertThat(List.of(Scrub.of(MARKED), Scrub.ofEarlierLives(MARKED, 1)))
+        .containsOnly(MARKED.toBuilder().clearRows().setKeyHashes(hash).build());
+    assertThat(Scrub.of(arrival).getRow().getKey().toByteArray())
+        .isEqualTo(Rows.hashedMark("order/1", hash));
+    assertThat(Scrub.ofEarlierLives(deletion, 1).getRow().getKey().toStringUtf8())
+        .doesNotContain("ann@");
+  }
+
+  /** A host looks for other spellings of a key only if it finds such a mark. */
+  @Test
+  void anEarlyReleaseHasKeptAKeysQuotes_itsMarkIsHashedToo_expectedToFail() {
+    ByteString quoted = ByteString.copyFrom(Rows.keyMark("order/1", "\"ann\""));
+    ObjectPiece piece =
+        MARKED.toBuilder().setRows(0, ObjectPiece.Row.newBuilder().setKey(quoted)).build();
+    assertThat(Scrub.of(piece).getRows(0).getKey()).isEqualTo(quoted);
   }
 }
