@@ -66,6 +66,9 @@ public interface ClusterControls {
    */
   CompletableFuture<OptionalLong> purge(Map<String, Long> erasuresByObject);
 
+  /** Empty until the node has joined a cluster. A restored cluster has a new one. */
+  String id();
+
   /** The format of this node's copy of the map. It is empty while the node cannot serve. */
   OptionalInt format();
 

@@ -214,6 +214,11 @@ public final class Envoy implements ClusterControls, Receiver {
   }
 
   @Override
+  public String id() {
+    return context.layout().map().getCluster();
+  }
+
+  @Override
   public OptionalInt format() {
     Layout layout = context.layout();
     return layout.canServe() ? OptionalInt.of(layout.map().getFormat()) : OptionalInt.empty();

@@ -38,8 +38,12 @@ record Erasure(Turn turn, Runnable deletion) {
     ErasureRecord stored =
         OutboxRows.parse(ErasureRecord.parser(), turn.get(StateKeys.ERASURE_RECORD));
     ErasureRecord.Builder record = stored.toBuilder();
+    if (stored.getPurgedIn() != request.getCluster()) {
+      record.clearPurgedCount().clearPurgedIn();
+    }
     if (request.getPurgedCount() != 0) {
-      record.setPurgedCount(Math.max(stored.getPurgedCount(), request.getPurgedCount()));
+      record.setPurgedIn(request.getCluster());
+      record.setPurgedCount(Math.max(record.getPurgedCount(), request.getPurgedCount()));
       return save(stored, record, /* isWrittenSince= */ false, /* hadNoState= */ false);
     }
     Optional<Made> earlier =

@@ -76,8 +76,9 @@ record EraseRoute(ClusterControls cluster, HttpConnection client, Executor loop)
   CompletableFuture<EncodedResponse> erase(Lane edge, ByteString bytes) throws Refusal {
     JsonNode body = parse(bytes);
     Set<String> objects = objectsIn(body);
-    EraseRequest request = requestIn(body);
+    EraseRequest.Builder asked = requestIn(body);
     requireUpgradedCluster();
+    EraseRequest request = asked.setCluster(Hashes.of(cluster.id())).build();
     return ask(edge, objects, _ -> request, said -> purge(edge, said, request));
   }
 
@@ -166,7 +167,7 @@ record EraseRoute(ClusterControls cluster, HttpConnection client, Executor loop)
   }
 
   /** A request without an id gets one here, since the edge may repeat a call. */
-  private static EraseRequest requestIn(JsonNode body) throws Refusal {
+  private static EraseRequest.Builder requestIn(JsonNode body) throws Refusal {
     JsonNode id = body.path("id");
     JsonNode waits = body.path("waitForWork");
     if (!id.isMissingNode() && id.stringValueOpt().orElse("").isEmpty()) {
@@ -177,8 +178,7 @@ record EraseRoute(ClusterControls cluster, HttpConnection client, Executor loop)
     return EraseRequest.newBuilder()
         .setCommand(
             id.isMissingNode() ? ThreadLocalRandom.current().nextLong() : Hashes.of(id.asString()))
-        .setWaitsForWork(waits.asBoolean(false))
-        .build();
+        .setWaitsForWork(waits.asBoolean(false));
   }
 
   private static Set<String> objectsIn(JsonNode body) throws Refusal {
