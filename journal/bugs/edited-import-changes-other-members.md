@@ -17,4 +17,6 @@ The cost is the notes' bytes in an export, and a second attempt at some stored J
 
 Where the declared type does not say what a part is, an edited value still gets what its JSON looks like. A `Date` under `unknown` becomes text, and a record in Java's `Object` becomes a map.
 
+[A later fix](edited-import-reads-java-by-other-rules.md) has mended most of that.
+
 The tests are in `ImportedFieldTest`, and the scripts are `checks/defects/history-fixes/edited-import-*.js`.

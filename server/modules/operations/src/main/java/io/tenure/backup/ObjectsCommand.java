@@ -4,8 +4,10 @@ import io.tenure.admin.RestoreClient;
 import io.tenure.backup.archive.Archive;
 import io.tenure.backup.archive.Moment;
 import io.tenure.backup.archive.Times;
+import io.tenure.backup.open.PastShapes;
 import io.tenure.backup.storage.BackupStorage;
 import io.tenure.wire.ObjectNames;
+import io.tenure.wire.RegistryCalls;
 import io.tenure.wire.RestoreRun;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -66,6 +68,20 @@ final class ObjectsCommand {
           "With --object: accepts a backup whose idempotency keys and messages this cluster does not know. Their repeats apply again.")
   private boolean forgetsKeys;
 
+  // Skips the comparison of the past's shapes with the code. Off because a value could then be
+  // misread. Give it if the objects have no value of the shape that the command names. See
+  // journal/bugs/restored-object-is-misread.md.
+  @Option(
+      names = "--forget-shapes",
+      description =
+          "With --object: accepts values that may have a shape which the deployed code does not read.")
+  private boolean forgetsShapes;
+
+  @FunctionalInterface
+  private interface Past {
+    StateTable withRegistry() throws BackupException, IOException, InterruptedException;
+  }
+
   boolean isGiven() {
     return !objects.isEmpty() || list != null || type != null;
   }
@@ -75,6 +91,8 @@ final class ObjectsCommand {
     String mistake = null;
     if (forgetsKeys && !isGiven()) {
       mistake = "--forget-keys goes only with --object.";
+    } else if (forgetsShapes && !isGiven()) {
+      mistake = "--forget-shapes goes only with --object.";
     } else if (dueAlarms != null && !isGiven()) {
       mistake = "--due-alarms goes only with --object.";
     } else if (!Stream.concat(objects.stream(), Stream.ofNullable(copy))
@@ -105,10 +123,11 @@ final class ObjectsCommand {
       throws BackupException, IOException, InterruptedException {
     readList();
     try (var scratch = new Scratch()) {
-      StateTable states = StateTable.of(backup, Selection.of(objects), scratch);
+      StateTable states = StateTable.of(backup, Selection.of(objects).withRegistry(), scratch);
       System.out.println("The backup is sound: " + backup.manifest().summary() + ".");
       var restorer = new ObjectRestorer(states, dueAlarms, forgetsKeys, scratch);
-      var live = new LiveRestore(restorer, options.connectToEdges(), System.out::println);
+      RestoreClient edges = options.connectToEdges();
+      var live = new LiveRestore(restorer, edges, System.out::println);
       try {
         List<String> stateless = statelessAmong(objects, restorer);
         if (!stateless.isEmpty()) {
@@ -116,6 +135,7 @@ final class ObjectsCommand {
               "%s has no state in this backup, so nothing was changed"
                   .formatted(LiveRestore.some(stateless)));
         }
+        requireReadable(states, () -> states, edges);
         run(live);
       } finally {
         tellWhatIsLeft(live);
@@ -163,6 +183,10 @@ final class ObjectsCommand {
             "%d objects of the type have changed since then, and %d of those had no state.%n",
             objects.size(), stateless.size());
       }
+      requireReadable(
+          states,
+          () -> StateTable.of(moment, Selection.of(Set.of(RegistryCalls.OBJECT)), scratch),
+          edges);
       var live = new LiveRestore(restorer, edges, System.out::println);
       if (copy == null && own.isPresent()) {
         if (type == null) {
@@ -180,6 +204,26 @@ final class ObjectsCommand {
           tellWhatIsLeft(live);
         }
       }
+    }
+  }
+
+  /**
+   * A restore must also work during an upgrade, and if the history of the code's shard has a gap.
+   */
+  private void requireReadable(StateTable states, Past past, RestoreClient edges)
+      throws BackupException, IOException, InterruptedException {
+    if (forgetsShapes) {
+      return;
+    }
+    PastShapes shapes;
+    try {
+      shapes = new PastShapes(past.withRegistry(), edges);
+    } catch (BackupException e) {
+      System.out.printf("The values' shapes are not compared with the code: %s.%n", e.getMessage());
+      return;
+    }
+    for (String object : objects) {
+      shapes.requireReadable(object, states);
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.system.Clusters;
 import io.tenure.system.TestJars;
+import io.tenure.testkit.Call;
 import io.tenure.testkit.Client;
 import io.tenure.testkit.Cluster;
 import io.tenure.testkit.Name;
@@ -109,6 +110,19 @@ class WrongClocksTest {
             Commands.urlOf(cluster));
 
     assertThat(edge.insist(register.get("get")).value().intValue()).isOne();
+  }
+
+  @Test
+  void aNodesClockIsFarAhead_itsFeedStillBeginsBeforeTheNextWrite() throws IOException {
+    Node fast = cluster.node("b-node-1");
+    cluster.kill(List.of(fast));
+    restartShifted(fast, 20 * 60_000);
+    fast.awaitReady();
+
+    String page = fast.client().insist(Call.of("GET", "/v1/admin/changes")).body();
+
+    String reached = States.parse(page.lines().toList().getLast()).required("time").asString();
+    assertThat(Instant.parse(reached)).isBefore(Instant.now().plusSeconds(60));
   }
 
   private void restartShifted(Node node, int millis) throws IOException {

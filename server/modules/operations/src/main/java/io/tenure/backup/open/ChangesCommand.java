@@ -48,7 +48,7 @@ public final class ChangesCommand implements Callable<Integer> {
       names = "--after",
       paramLabel = "CURSOR",
       description =
-          "A cursor, an ISO 8601 time, or 'start' for the oldest change that is kept. Default: now.")
+          "A cursor, an ISO 8601 time, or 'start' for the oldest change that is kept. Default: the archive's latest moment.")
   private String after = "";
 
   @Option(

@@ -45,7 +45,7 @@ public final class Feed {
   /**
    * What a reader asks for.
    *
-   * @param after a cursor, {@link #START}, a time, or empty for the present
+   * @param after a cursor, {@link #START}, a time, or empty for the archive's end
    */
   public record Request(String after, Optional<String> type, String jurisdiction) {}
 
@@ -162,14 +162,29 @@ public final class Feed {
   }
 
   private static OptionalLong positionOf(String after, Archive archive)
-      throws BackupException, IOException {
+      throws BackupException, IOException, InterruptedException {
     if (after.isEmpty() || after.equals(START)) {
-      return OptionalLong.of(after.isEmpty() ? Times.now() : ChangeReader.start(archive));
+      return OptionalLong.of(after.isEmpty() ? presentOf(archive) : ChangeReader.start(archive));
     }
     try {
       return OptionalLong.of(Times.parse(after)).stream().filter(it -> it >= 0).findFirst();
     } catch (BackupException _) {
       return OptionalLong.empty();
+    }
+  }
+
+  /**
+   * This node's clock may be ahead of those that date the changes, and the archive's end is not.
+   */
+  private static long presentOf(Archive archive)
+      throws BackupException, IOException, InterruptedException {
+    try {
+      return archive.end();
+    } catch (BackupException e) {
+      if (!e.isOutsideHistory()) {
+        throw e;
+      }
+      return ChangeReader.start(archive);
     }
   }
 

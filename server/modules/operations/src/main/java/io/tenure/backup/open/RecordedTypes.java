@@ -5,11 +5,15 @@ import io.tenure.backup.StateTable;
 import io.tenure.code.Registry;
 import io.tenure.runtime.shapes.Place.Language;
 import io.tenure.runtime.shapes.ShapeBytes;
+import io.tenure.runtime.shapes.ShapeHistory;
+import io.tenure.runtime.shapes.Written;
 import io.tenure.wire.RegistryCalls;
 import io.tenure.yjs.Yjs;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -19,17 +23,21 @@ final class RecordedTypes implements Languages {
   private final Map<String, Set<Language>> languages = new HashMap<>();
 
   RecordedTypes(StateTable states) throws BackupException, IOException {
+    historyIn(states).entries().forEach(it -> add(it.type(), it.language()));
+    add(Yjs.TYPE, Language.JAVA);
+  }
+
+  static ShapeHistory historyIn(StateTable states) throws BackupException, IOException {
+    List<Written> entries = new ArrayList<>();
     states
         .object(RegistryCalls.OBJECT)
         .forEachRow(
             row -> {
               if (row.getKey().equals(Registry.SHAPES)) {
-                ShapeBytes.historyIn(row.getValue())
-                    .entries()
-                    .forEach(it -> add(it.type(), it.language()));
+                entries.addAll(ShapeBytes.historyIn(row.getValue()).entries());
               }
             });
-    add(Yjs.TYPE, Language.JAVA);
+    return new ShapeHistory(entries);
   }
 
   private void add(String type, Language language) {
