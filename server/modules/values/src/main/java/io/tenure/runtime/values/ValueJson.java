@@ -41,6 +41,8 @@ public final class ValueJson {
   private boolean isSimplified;
 
   /**
+   * A value's JSON, and what an import must know beside it.
+   *
    * @param hasFields whether the JSON has the stored fields, and not what Jackson would write
    * @param unshown the parts that {@link ShownJson} restores only with the help of a declared type
    */

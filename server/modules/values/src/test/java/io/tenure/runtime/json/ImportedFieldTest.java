@@ -16,6 +16,7 @@ import io.tenure.runtime.values.SentValues;
 import io.tenure.runtime.values.ValueCodec;
 import io.tenure.runtime.values.ValueJson;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -174,6 +175,14 @@ class ImportedFieldTest {
     ByteString json =
         ByteString.copyFromUtf8("{\"owner\":\"ann\",\"hash\":\"secret\",\"balance\":7}");
     assertThat(codecOf(Account.class).decode(json)).isEqualTo(new Account("ann", "secret", 7));
+  }
+
+  record Secret(@JsonIgnore String hash, @JsonIgnore BitSet rights) {}
+
+  @Test
+  void aValueWithoutNotesHasAnIgnoredMemberThatJacksonCannotRead_othersStay_expectedToFail() {
+    ByteString json = ByteString.copyFromUtf8("{\"hash\":\"secret\",\"rights\":\"BQ==\"}");
+    assertThat(((Secret) codecOf(Secret.class).decode(json)).hash()).isNull();
   }
 
   @Test
