@@ -24,19 +24,15 @@ These give a wrong answer, or keep data that should be gone:
 | A restored Yjs room [takes the deletions](bugs/earlier-yjs-copy-deletes-restored-text.md) of an earlier copy that is loaded after `sync`. They are the same bytes as a user's deletion | Load copies before connecting | `EarlierCopyTest` |
 | A kept instance's fields cannot be compared, and its handler answers a forgery with a status below 400. [The forgery uses up that key](kept-instances-and-keys.md) | Refuse with 400 or above | `KeptInstanceModelTest` |
 | A salvage [takes users' data for a record](bugs/search-takes-users-data-for-a-record.md) if the start of the last one is wiped out | Empty that disk | `RecordSearchTest` |
-| A named call applies again after its alarm has thrown, or a deploy has renamed it. Work that 02eea3b8 left half done [can pay once more](named-calls.md), and [two kinds of first-format retry](old-keys.md) apply twice | Catch failures in such alarms | None |
-| An added Java member [gets a wrong default](declared-defaults.md) if a constructor overrides a nonzero initializer from an argument of another name | Write a migration | None |
-| In an edited line of an export, a part whose type is not declared becomes what its JSON looks like, and a member that `@JsonIgnoreProperties` names is dropped | Change such values by a method | `ImportedFieldTest` |
+| Work that 02eea3b8 left half done [can pay once more](named-calls.md), and [two kinds of first-format retry](old-keys.md) apply twice | Let such work finish before the upgrade | `NamingOldCallsTest`, `OldKeysTest` |
+| An added Java member [gets a wrong default](declared-defaults.md) if a constructor changes its contents, as by adding to a list | Write a migration | None |
+| An edited Java value without notes is read by Jackson, which can drop ignored members, and a part whose type is not declared becomes what its JSON looks like | Keep the notes, or export again | `ImportedFieldTest` |
 | By reading, a kept instance's turn is saved without unawaited work if a module keeps Node's loop going by other means than `setInterval` | Await all work | None |
-| By reading, `erase --id` purges again if the first command was cut off after ordering the purge, and not at all in a cluster restored from a backup taken during it. The archive may keep an erased life's opaque idempotency key | Erase without the id in such a cluster | None |
-| An object's first migration [runs anew at every read](bugs/first-migration-runs-anew-at-every-read.md) until it writes to its database | Seed random values in a method | `programs/first-migration-runs-anew-at-every-read` |
-| [Five finds in the second fixes](bugs/what-the-second-fixes-have-left.md): a forgery that reads independently, two faults of edited imports, erased objects' keys in the archive, and a larger write behind a paced flood | See the known issues | The scripts in `second-fixes/` |
-| A TypeScript message gets no default for a member that has `?` and takes null | Check for `undefined` | `arguments.test.ts` |
-| `restore --object` does not compare the backup's shapes with the code. `dev` can misread what is first written during a deploy. Code that drops a migration and has exactly the former type passes for a rollback. Calls between objects have no recorded shape | Run `check-values` | None |
+| `erase --id` purges again if its edge died just after ordering the purge | Check an erasure before the name is used again | `RepeatedErasureTest` |
+| An erased object's key stays as text if an early release stored it in quotes or capitals, or, by reading, if the object moves during its purge | Keep personal data out of keys | `ScrubTest` shows the first |
+| `restore --object` compares no SQL migrations with the code, and no shapes during the upgrade. `dev` can misread what is first written during a deploy. Code that drops a migration and has exactly the former type passes for a rollback. Calls between objects have no recorded shape | Run `check-values` | None |
 | A majority of wrong clocks misdates the history | Keep clocks right | `HistoryClockTest` |
 | Stores that are killed leave their last 2 s out of the archive | Take a backup | `ArchiverTest` |
-| By reading, a feed without `--after` skips if its node's clock is fast | Begin with an export's cursor | None |
-| FTS5 keeps the words of deleted rows until `optimize` | Run that | `SqlErasureTest` |
 | A callee's kept answer [can outlast `--erase-within`](bugs/kept-answers-are-never-released.md) if a half-done callee is given up, or its caller's host dies | `erase` the callee | `SpentAnswersTest` shows the first |
 | `restore` and `export` unpack a jurisdiction's objects on the operator's machine | Run them within it | `DivergedCopyTest` |
 | By reading, `erase` does not know of a second copy from 0.3.0 that no host has ever tried to run | Call the object once | None |
