@@ -74,6 +74,8 @@ The first of the three new runs had a trace and a simulation beside it. It showe
 With 8,000 objects and 2,000 requests a second, the cores were nearly full, and one run each took 9.8 and 7.0 s. A build ran beside the first, so that gain is overstated.
 **These runs do not show the full size's 15 s.** Their sites had hints for most objects, and their regions had one store, where that cluster's had three to wait for.
 
+`torture record` also ran on five such regions, through two edges and two sites, while c froze for 12 s, and a for 3 s and for 18 s. Every promise that it tests held, and no lead was handed over more than once on the way out or back.
+
 ## What is left
 
 - The first takeovers end after 2.4 s: the tenancy's 1.5 s, a commit to end it, the hand-over, and the standby's first commits. Handing over at the election would save about one round trip, but the end of the tenancies is not yet certain then.
