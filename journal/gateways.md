@@ -87,6 +87,8 @@ A gateway may be late only for its load, so sites leave at random moments, and s
 
 ## The beats
 
+They have since been [replaced by polls](one-wait-for-company.md).
+
 These are single runs of `peak --scale 0.08` through six sites, on six cores of a busy machine.
 
 | With sites; with hosts, ms | Warm write above the floor: p50; p99, ms | CPU for a request, µs |

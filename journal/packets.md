@@ -25,7 +25,7 @@ We guessed at a quota outside the machine, but the load seen from outside was on
 **The same packets in bursts cost half.** With 4,000 a second sent once every 2 ms, one core was 29% busy instead of 45. With 16,000, eight cores were 55% busy instead of 156.
 
 **BBR stalls small messages.** It is these kernels' default, and now and then allows only four packets in flight. At 400 messages a second over 80 ms, the p99 was 118 ms with BBR and 83 with Reno, side by
-side; at 250 over 30 ms, 34.6 and 31.0. Links now ask for CUBIC.
+side; at 250 over 30 ms, 34.6 and 31.0. Links now ask for CUBIC, and [do so before they connect](one-wait-for-company.md#links-were-paced).
 
 **A sync costs as much as several round trips.** Appending 3 KB and syncing took 1.5 ms, and 1.04 ms of CPU, on ext4 with a journal over a loop device; overwriting took half of each. On the root disk it was 0.74 and 0.57, and overwriting saved a fifth.
 So [recycled files](log.md#plain-files) would pay on some disks after all. We did not build them.
