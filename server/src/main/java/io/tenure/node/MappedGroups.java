@@ -1,14 +1,20 @@
 package io.tenure.node;
 
+import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingLong;
+
 import io.tenure.cluster.Layout;
 import io.tenure.legacy.OldDamage;
 import io.tenure.store.shard.leading.GroupLocator;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.TransferOrder;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Tells a shard where other groups are, by its node's latest map. */
 public record MappedGroups(Supplier<Layout> layout) implements GroupLocator {
@@ -37,6 +43,24 @@ public record MappedGroups(Supplier<Layout> layout) implements GroupLocator {
   @Override
   public Optional<String> rightfulHost(int shard, String object) {
     return layout.get().crew(shard).ownerOf(object);
+  }
+
+  /** A replica of format 5 would hand the lead back. */
+  @Override
+  public String standInOf(int shard, Stream<String> servingHosts) {
+    Layout now = layout.get();
+    Group group = now.group(shard);
+    if (now.map().getFormat() < Formats.SIXTH
+        || servingHosts.map(now::regionOf).anyMatch(group.getHome()::equals)) {
+      return "";
+    }
+    Comparator<String> heirsFirst =
+        comparingLong((String region) -> -now.crew(shard).heirWeightIn(region))
+            .thenComparing(now.lineOfSuccession(group));
+    return group.getMembersList().stream()
+        .filter(member -> now.isServing(member) && !now.regionOf(member).equals(group.getHome()))
+        .min(comparing(now::regionOf, heirsFirst))
+        .orElse("");
   }
 
   @Override
