@@ -60,7 +60,7 @@ The gateway's poll used to depend on its shortest round trip, which was meant to
 
 ## On real nodes
 
-`bench peak-cluster` at 1,333 requests a second through one site, 2 ms from its region, with TLS and tokens. The versions took turns. "Now" also has other changes of the same hour, none of which is on a warm read's way.
+`bench peak-cluster` at 1,333 requests a second through one site, 2 ms from its region, with TLS and tokens. The versions took turns. "Now" also has other changes of the same hour.
 
 | Above the floor, ms | a618a64b | Now |
 |---|---|---|
