@@ -69,7 +69,7 @@ The gateway's poll used to depend on its shortest round trip, which was meant to
 | The same, p99 | 22; 27 | 22; 18 |
 | A lone client's read, p50 | 2.2; 2.5 | 1.9; 2.1 |
 
-One earlier pair had two sites, and the machine was so slow that the generator ran 9 ms late. There a write took 29 ms now and 22 before, with a p99 of 107 and 160. So where the cores are full the further packets may cost more than the beats did.
+With two sites, one run each gave 8.4 ms before and 3.1 now for a read, and 12.6 and 7.3 for a write. In an earlier such pair the machine was so slow that the generator ran 9 ms late. There a write took 29 ms now and 22 before, with a p99 of 107 and 160. So where the cores are full the further packets may cost more than the beats did.
 
 ## Links were paced
 
