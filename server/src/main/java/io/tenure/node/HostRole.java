@@ -205,7 +205,11 @@ final class HostRole {
         : Optional.empty();
   }
 
-  boolean isLoadReturning() {
+  boolean mayLoadBeReturning() {
+    return returningLoad.filter(ReturningLoad::mayBeUnderWay).isPresent();
+  }
+
+  private boolean isLoadReturning() {
     return returningLoad.filter(ReturningLoad::isUnderWay).isPresent();
   }
 

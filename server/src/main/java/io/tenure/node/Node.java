@@ -233,7 +233,7 @@ final class Node implements NodeControls {
   @Override
   public List<String> edgeObstacles() {
     List<String> obstacles = isDraining() ? List.of(DRAINING) : orWarmUp(edgeTroubles());
-    boolean areServedElsewhere = host.filter(HostRole::isLoadReturning).isPresent();
+    boolean areServedElsewhere = host.filter(HostRole::mayLoadBeReturning).isPresent();
     return obstacles.isEmpty() && warmUp.keepsClientsAway(areServedElsewhere, areReplicasStarting())
         ? List.of("this node is warming up, while other hosts run its objects")
         : obstacles;

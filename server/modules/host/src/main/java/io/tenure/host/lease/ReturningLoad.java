@@ -40,6 +40,10 @@ public final class ReturningLoad implements Receiver {
   /** A host learns how many calls a shard has only every few seconds. */
   private static final long SHORTEST_NANOS = Duration.ofSeconds(8).toNanos();
 
+  // It counts ticks, since a node that is starting may stand still for seconds.
+  private static final int TICKS_FOR_A_FIRST_ANSWER = 12;
+  private static final int TICKS_FOR_FURTHER_ANSWERS = 2;
+
   private final Context context;
   private final BooleanSupplier isCatchingUp;
   private final BooleanSupplier keepsUp;
@@ -51,6 +55,7 @@ public final class ReturningLoad implements Receiver {
 
   private boolean isOver;
   private volatile boolean isUnderWay;
+  private volatile int ticksUntilKnown = TICKS_FOR_A_FIRST_ANSWER;
 
   /** Nothing is handed back while the node is catching up, so that time does not count. */
   public ReturningLoad(Context context, BooleanSupplier isCatchingUp, BooleanSupplier keepsUp) {
@@ -75,11 +80,17 @@ public final class ReturningLoad implements Receiver {
     return isUnderWay;
   }
 
+  /** The same, but also until the other hosts have had time to answer. */
+  public boolean mayBeUnderWay() {
+    return isUnderWay || ticksUntilKnown > 0;
+  }
+
   @Override
   public void receive(Address from, Message message) {
     if (isOver || !(message instanceof Ping answer)) {
       return;
     }
+    ticksUntilKnown = Math.min(ticksUntilKnown, TICKS_FOR_FURTHER_ANSWERS);
     if (answer.getBusyShardsWithStraysList().stream().anyMatch(this::isOwn)) {
       standIns.put(from.node(), context.nanoTime());
       isUnderWay = true;
@@ -101,6 +112,7 @@ public final class ReturningLoad implements Receiver {
     standIns.values().removeIf(nanos -> nowNanos - nanos >= WORD_LASTS_NANOS);
     isUnderWay = !standIns.isEmpty() && nowNanos - behindNanos < PROOF_NANOS;
     isOver = !isUnderWay && ageNanos >= SHORTEST_NANOS;
+    ticksUntilKnown = isOver ? 0 : Math.max(0, ticksUntilKnown - 1);
     if (!isOver) {
       CrewMates.pingSome(context, HOSTS_ASKED_PER_TICK);
       context.loop().after(TICK_NANOS, this::tick);

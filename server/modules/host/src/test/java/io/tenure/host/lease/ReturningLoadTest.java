@@ -46,6 +46,19 @@ class ReturningLoadTest {
   }
 
   @Test
+  void nodeStandsStillAsItStarts_itDoesNotTakeTheSilenceForAnAnswer() {
+    loop.standStill(4000);
+    isSilent = true;
+    loop.runFor(1000);
+    assertThat(load.mayBeUnderWay()).isTrue();
+
+    isSilent = false;
+    loop.runFor(1000);
+
+    assertThat(load.mayBeUnderWay()).isFalse();
+  }
+
+  @Test
   void straysAreOfAnotherRegionsShard_nothingWaits() {
     shardsWithStrays = List.of(OTHERS_SHARD, 99);
 
