@@ -19,7 +19,7 @@ Neither mechanism knew how long calls waited, or how long they would wait elsewh
 | Who decides | The host, so it needs no coordinator | The coordinator, so there is no herd and edges agree |
 | Compared with | The hosts that are next in line for eight of its shares, with two round trips added for another region | The median host of its region |
 | What moves | Everything, with one log entry for each tenancy | What fits in half of the neighbours' room, object by object |
-| Not a flood, since | A probe finds that others take the machine, or the host is new | It serves no more than its part, and does not fill its cores |
+| Not a flood, since | A probe finds that others take the machine | It serves no more than its part, and does not fill its cores |
 | Not by chance, since | Two probes agree, and the lateness is not falling | It was late in eight seconds more than it was not |
 | No flapping, since | Each relapse doubles the pause | Each move that was over within a minute doubles the proof |
 
@@ -34,6 +34,7 @@ Neither mechanism knew how long calls waited, or how long they would wait elsewh
 | Only the host decides, also for the tail | Not built. Edges remember that a host declines, and not for which shares, so it could not keep a part. Several hosts could also leave at once |
 | Read stolen time from `/proc/stat` | Not built. It misses quotas and other processes, and says nothing of how long the pauses are, which is what calls feel |
 | Drop the probe, and go by lateness alone | Not built. An idle host is punctual under any quota, so it would come back again and again |
+| A new host stands aside even if its own threads fill its cores | Built, and removed. In `rolling:210` on one core a region, hosts stood aside three times and lost what they had taken back. They were ready after 36, 51 and 54 s, and the longest owed wait was 7.5 s. The code from before had 34 to 39 s and 4.3 s, on a calmer machine. [The patch](new-host-stands-aside.patch) puts it back |
 | Require two seconds of lateness from every host | Built first. A host on an eighth of a core then left after 4 to 10 s, and writes waited 3 to 3.6 s. One that gets under a third of a core now needs only the last second |
 
 ## Results

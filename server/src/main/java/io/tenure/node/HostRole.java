@@ -224,8 +224,7 @@ final class HostRole {
         context -> {
           var lateness = new Lateness(context, this::longestWaitNanos);
           onEachLoop(host -> host.watchProcess(lateness::usualNanos, roomPercent));
-          return new Respite(
-              context, lateness, new CoreProbe(loop), this::isLoadReturning, this::setRespite);
+          return new Respite(context, lateness, new CoreProbe(loop), this::setRespite);
         });
   }
 

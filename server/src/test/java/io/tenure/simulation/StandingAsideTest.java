@@ -141,7 +141,7 @@ class StandingAsideTest {
           loops.forEach(host -> host.setRespite(standsAside));
         };
     node.mailboxes.put(
-        context.address().mailbox(), new Respite(context, lateness, probe, () -> false, onChange));
+        context.address().mailbox(), new Respite(context, lateness, probe, onChange));
   }
 
   /** The edges race for each new name, so its region is a matter of chance. */

@@ -6,7 +6,6 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Ping;
 import io.tenure.wire.Receiver;
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,8 +16,8 @@ import org.slf4j.LoggerFactory;
  * <p>Renewing a tenancy takes very little, so such a host would keep its objects although their
  * calls wait for many seconds. Three things must hold. Its {@link Lateness} lasts. The successors
  * have room, and are so much less late that it pays for the move and the distance. And the lateness
- * would not follow the objects, as a flood's does: either a {@link Probe} finds that something else
- * takes the machine, or the host is new and has yet to carry its usual load.
+ * would not follow the objects, as a flood's does: a {@link Probe} finds that something else takes
+ * the machine.
  *
  * <p>It takes objects again once it can have a core, or when its successors need it. They return
  * only as fast as it keeps up. See journal/lateness.md.
@@ -53,9 +52,6 @@ public final class Respite implements Receiver {
   /** Moving costs each object a claim and a load, which is not worth it for a smaller gain. */
   private static final long LEAST_GAIN_NANOS = Duration.ofMillis(150).toNanos();
 
-  /** A new host soon gets quicker, but only if it has calls. */
-  private static final long LATENESS_OF_COLD_CODE_NANOS = Duration.ofMillis(250).toNanos();
-
   private static final Duration TICK = Duration.ofMillis(250);
 
   /** With a probe that is absent for more of its time, the lateness is the machine's. */
@@ -80,7 +76,6 @@ public final class Respite implements Receiver {
   private final Context context;
   private final Lateness lateness;
   private final Probe probe;
-  private final BooleanSupplier isNew;
   private final Consumer<Boolean> onChange;
   private final Successors successors;
   private volatile boolean standsAside;
@@ -99,20 +94,11 @@ public final class Respite implements Receiver {
   private long lateNanos;
   private long heardOfFitHostNanos;
 
-  /**
-   * @param isNew whether others still run objects that they had when this host started
-   * @param onChange is told whether the host stands aside
-   */
-  public Respite(
-      Context context,
-      Lateness lateness,
-      Probe probe,
-      BooleanSupplier isNew,
-      Consumer<Boolean> onChange) {
+  /** The last argument is told whether the host stands aside. */
+  public Respite(Context context, Lateness lateness, Probe probe, Consumer<Boolean> onChange) {
     this.context = context;
     this.lateness = lateness;
     this.probe = probe;
-    this.isNew = isNew;
     this.onChange = onChange;
     successors = new Successors(context);
     nextProbeNanos = context.nanoTime();
@@ -198,15 +184,11 @@ public final class Respite implements Receiver {
   }
 
   private boolean shouldStandAside() {
-    if (isProbing) {
-      return false;
-    } else if (contraryProbes >= PROBES_TO_FAIL) {
-      long nanos =
-          latest.showsAbsenceOver(GRAVE_ABSENCE) ? lateness.usualNanos() : lateness.lastingNanos();
-      return successors.areQuickerThan(gainOf(nanos), /* needsRoom= */ !latest.isTrickle());
-    }
-    long nanos = lateness.lastingNanos() - LATENESS_OF_COLD_CODE_NANOS;
-    return isNew.getAsBoolean() && successors.areQuickerThan(gainOf(nanos), /* needsRoom= */ true);
+    long nanos =
+        latest.showsAbsenceOver(GRAVE_ABSENCE) ? lateness.usualNanos() : lateness.lastingNanos();
+    return !isProbing
+        && contraryProbes >= PROBES_TO_FAIL
+        && successors.areQuickerThan(gainOf(nanos), /* needsRoom= */ !latest.isTrickle());
   }
 
   private void change(boolean standsAside) {

@@ -41,13 +41,11 @@ class RespiteTest {
   private final Context context = context();
   private final List<Boolean> changes = new ArrayList<>();
   private final Lateness lateness = new Lateness(context, () -> this.queuedMillis * 1_000_000);
-  private final Respite respite =
-      new Respite(context, lateness, this::probe, () -> this.isNew, changes::add);
+  private final Respite respite = new Respite(context, lateness, this::probe, changes::add);
   private final Map<String, Ping> answers = new HashMap<>(Map.of("b-1", HAS_ROOM, "c-1", HAS_ROOM));
   private final Set<String> asked = new TreeSet<>();
   private Reading reading = CROWDED;
   private long queuedMillis;
-  private boolean isNew;
   private int probes;
 
   @Test
@@ -104,20 +102,8 @@ class RespiteTest {
   }
 
   @Test
-  void newHostIsLateOnCoresOfItsOwn_standsAsideAndSoonTriesAgain() {
-    reading = WHOLE_CORE;
-    isNew = true;
-
-    beLate(1000, 3);
-    beLate(0, 6);
-
-    assertThat(changes).containsExactly(true, false);
-  }
-
-  @Test
   void onePauseLeavesABacklogThatDrains_nothingMoves() {
     reading = new Reading(0.6, 0.4, 1);
-    isNew = true;
     loop.runFor(5000);
     loop.standStill(1400);
     for (queuedMillis = 1400; queuedMillis > 0; queuedMillis -= 50) {
