@@ -17,6 +17,7 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.Carried;
 import io.tenure.wire.Events;
+import io.tenure.wire.Ping;
 import io.tenure.wire.Question;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
@@ -100,7 +101,11 @@ class GatewaysTest {
     IntStream.range(0, 100).forEach(i -> write(site, "tape/" + i, ""));
 
     assertThat(sentIf(it -> isFrom(site, it) && it.message() instanceof Question)).isEmpty();
-    assertThat(sentIf(it -> isFrom(site, it) && it.message() instanceof Carried)).hasSize(100);
+    // A call that takes over 0.4 s, as one may that opens a tenancy, also has its host pinged.
+    assertThat(sentIf(it -> isFrom(site, it) && it.message() instanceof Carried))
+        .flatMap(it -> messagesIn((Carried) it.message()))
+        .filteredOn(it -> !(it instanceof Ping))
+        .hasSize(100);
   }
 
   @Test
@@ -230,10 +235,37 @@ class GatewaysTest {
     assertThat(gatewaysOfOneWrite(site, "tape/x")).containsExactly(gateway.id());
   }
 
+  @Test
+  void theGatewayLosesHalfOfItsTime_theSiteAndItsRoomHaveLeftItWithinSevenSeconds() {
+    SimSocket socket = join("tape/x");
+
+    IntStream.range(0, 35).forEach(_ -> stallGatewayInEachFifthOfASecond(100));
+
+    assertThat(gatewaysOfOneWrite(site, "tape/x")).isNotEmpty().doesNotContain(gateway.id());
+    assertThat(socket.position).isOne();
+    assertThat(sentIf(it -> it.message() instanceof Carried)).noneMatch(it -> isFrom(gateway, it));
+  }
+
+  @Test
+  void theSiteHasLeftALateGateway_andTheNextOneTurnsLate_itReturnsWithinSeconds() {
+    join("tape/x");
+    IntStream.range(0, 75).forEach(_ -> stallGatewayInEachFifthOfASecond(100));
+    SimNode next = network.nodes.get(gatewaysOfOneWrite(site, "tape/x").getFirst());
+    assertThat(next).isNotEqualTo(gateway);
+
+    IntStream.range(0, 50).forEach(_ -> stallInEachFifthOfASecond(next, 100));
+
+    assertThat(gatewaysOfOneWrite(site, "tape/x")).containsExactly(gateway.id());
+  }
+
   private void stallGatewayInEachFifthOfASecond(int millis) {
-    gateway.freeze();
+    stallInEachFifthOfASecond(gateway, millis);
+  }
+
+  private void stallInEachFifthOfASecond(SimNode node, int millis) {
+    node.freeze();
     world.runFor(millis);
-    gateway.thaw();
+    node.thaw();
     world.runFor(197 - millis);
   }
 
