@@ -18,6 +18,7 @@ import java.util.Map;
  */
 public final class FirstWriteRace {
   private static final int NAMES = 5;
+  private static final int FURTHER_WRITES = 4;
   private static final int TURN_MILLIS = 100;
 
   /** A host's clock may be a twentieth fast, and its turn so much shorter. */
@@ -65,6 +66,12 @@ public final class FirstWriteRace {
       bench.cluster.fixedTurnNanos = MILLISECONDS.toNanos(TURN_MILLIS);
       // The write's arguments are checked first, which takes as long as a turn.
       bench.send(object, "write", Map.of(), "", _ -> {});
+      // Further writes keep the object running while the read waits for its trial lease.
+      for (int more = 0; more < FURTHER_WRITES; more++) {
+        world.after(
+            world.nanosBetween(TURN_MILLIS * 3 / 2, TURN_MILLIS * 2),
+            () -> bench.send(object, "write", Map.of(), "", _ -> {}));
+      }
       world.after(
           world.nanosBetween(TURN_MILLIS / 2, TURN_MILLIS * 3 / 2),
           () -> bench.send(object, "read", Map.of(), "", _ -> {}));

@@ -135,7 +135,7 @@ class PlantedBugTest {
   @CsvSource({"TRIAL_IGNORES_HEIR", "TRIAL_BESIDE_OWN_OBJECT"})
   void ifATrialOverlooksAnInheritedObject_someSeedRunsTwoCopies(
       PlantedBug bug, @TempDir Path scratch) throws Exception {
-    assertBreaks(FirstWriteRace.class, bug, "P0", 1, scratch);
+    assertBreaks(FirstWriteRace.class, bug, "P0", 1, 1000, scratch);
   }
 
   @Test
