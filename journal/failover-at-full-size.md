@@ -145,4 +145,4 @@ But the serving threads seemed to take 5 to 20% more before the fault, by a coar
 So `ClaimQueue`'s window and `Takeovers` both stay. The two runs without them were quicker by 0.4 and 1 s, which is within the scatter, and the window is what protects renewals on a slow link.
 
 **What stands in the way** is that three things are nearly full at once: the shard's loop, the heir's loops while they are compiled, and the machine. A region is back in 5 s only at 60,000 takeovers a second, and we saw at most 41,000.
-One cheap thing is untried. In the third second about 200 shares were contested, and their heir then left them alone for four to eight seconds. So a fifth of the later takeovers went through the log, and took a second commit. We did not find who had contested them.
+One cheap thing is untried. In the third second about 200 shares were contested, and their heir then left them alone for four to eight seconds. So a fifth of the later takeovers went through the log, and took a second commit. We did not find who had contested them. [A later study](what-a-takeover-costs.md) did.
