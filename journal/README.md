@@ -84,6 +84,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Only an operator founds a cluster, and names the stores that a vouch gives up](founding.md)
 - [Freeing the disk after a deletion](freeing-the-disk.md)
 - [Full links between regions](full-links.md)
+- [The full size again](full-size-again.md)
 - [Full survivors](full-survivors.md)
 - [Gateways](gateways.md)
 - [Telling a getter's result from a member](getters-in-json.md)
@@ -99,7 +100,9 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Readiness and rollouts on Kubernetes](kubernetes.md)
 - [More state than memory](large-state.md)
 - [The last storms before 0.3.0](last-check-of-0.3.0.md)
+- [Moving objects by measured lateness](lateness.md)
 - [The host's packages are layers](layers-of-the-host.md)
+- [Leading a shard at its refuge](leads-at-the-refuge.md)
 - [Leases by share](leases-by-share.md)
 - [Leases](leases.md)
 - [Nodes that leave](leaving.md)
@@ -135,6 +138,8 @@ The accounts of single bugs are in [bugs/](bugs).
 - [One loop for each core, and fewer wake-ups](one-loop-per-core.md)
 - [One model of flow](one-model-of-flow.md)
 - [One serving loop, and one rule for company](one-serving-loop.md)
+- [Where a call waits for company](one-wait-for-company.md)
+- [One wait for company in a commit](one-wait-in-a-commit.md)
 - [Runs of the check from outside](outside-runs.md)
 - [One window](one-window.md)
 - [Overload](overload.md)
@@ -154,6 +159,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Raw sockets, and instances that are kept](raw-sockets.md)
 - [Kept instances, rollbacks and strangers' keys](kept-instances-and-keys.md)
 - [Reading the tables less](reading-tables-less.md)
+- [The history against a real S3 server](real-s3-server.md)
 - [Recorded shapes](recorded-shapes.md)
 - [Refilling a replica](refilling.md)
 - [Renamed classes](renamed-classes.md)
@@ -221,6 +227,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [What a call waits for at its host](waiting-for-memory.md)
 - [The waits while a cluster grows](waits-while-growing.md)
 - [Warming a node up](warming-up.md)
+- [What a takeover costs](what-a-takeover-costs.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Where a write's wait goes, on real machines](where-the-wait-goes.md)
 - [Whose time is a failover at peak?](whose-time.md)
