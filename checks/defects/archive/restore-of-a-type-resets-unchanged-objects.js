@@ -13,8 +13,9 @@ check(async () => {
   await until(20, () => String(other.text) === 'hello', 'the edit');
   for (const it of [author, other]) it.provider.disconnect();
   await must(write(a, 'register/quiet/set', { value: 1 }));
-  await sleep(20000); // The room erases the deleted text once it is quiet, which the feed would show.
+  await sleep(3000);
   const past = await moment();
+  await sleep(20000); // The room erases the deleted text once it is quiet, which the feed shows.
   if (!control) {
     author.provider.connect();
     await until(20, () => author.provider.synced, 'the editor');
@@ -25,7 +26,9 @@ check(async () => {
   author.text.insert(5, ', written offline');
   const feed = Object.assign(new Copy(), { cursor: past });
   await feed.catchUp(a);
-  if (feed.lines.length) throw new Error(`something has changed: ${JSON.stringify(feed.lines[0])}`);
+  const stray = feed.lines.find(line => line.object !== 'yjs/quiet');
+  if (stray) throw new Error(`something has changed: ${JSON.stringify(stray)}`);
+  feed.lines.length = 0;
 
   for (const type of ['yjs', 'register']) say((await tenure('restore', ARCHIVE, `--at=${past}`, `--type=${type}`, at(a))).output.split('\n')[0]);
   await feed.catchUp(a);
