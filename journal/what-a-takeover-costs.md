@@ -52,7 +52,7 @@ The two changes were not timed apart. By the counts, the opening accounts for ab
 
 ## Tighter pacing gained nothing
 
-A lost host's heirs each send up to 4,096 claims for each loop, and aim at 700 ms, although a commit takes 35. One earlier run had suggested that a smaller window protects the other objects. [This patch](claims-fitted-to-commits.patch) aims at four commits and 100 ms, and shrinks the window to match. That leaves a region's standby as it was.
+A lost host's heirs each send up to 4,096 claims for each loop, and aim at 700 ms, although a commit takes 35. One earlier run had suggested that a smaller window protects the other objects. [This patch](patches/claims-fitted-to-commits.patch) aims at four commits and 100 ms, and shrinks the window to match. That leaves a region's standby as it was.
 
 | `peak-host-loss`, in turn | Without it | With it |
 |---|---|---|
