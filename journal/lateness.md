@@ -34,7 +34,7 @@ Neither mechanism knew how long calls waited, or how long they would wait elsewh
 | Only the host decides, also for the tail | Not built. Edges remember that a host declines, and not for which shares, so it could not keep a part. Several hosts could also leave at once |
 | Read stolen time from `/proc/stat` | Not built. It misses quotas and other processes, and says nothing of how long the pauses are, which is what calls feel |
 | Drop the probe, and go by lateness alone | Not built. An idle host is punctual under any quota, so it would come back again and again |
-| A new host stands aside even if its own threads fill its cores | Built, and removed. In `rolling:210` on one core a region, hosts stood aside three times and lost what they had taken back. They were ready after 36, 51 and 54 s, and the longest owed wait was 7.5 s. The code from before had 34 to 39 s and 4.3 s, on a calmer machine. [The patch](new-host-stands-aside.patch) puts it back |
+| A new host stands aside even if its own threads fill its cores | Built, and removed. In `rolling:210` on one core a region, hosts stood aside three times and lost what they had taken back. They were ready after 36, 51 and 54 s, and the longest owed wait was 7.5 s. The code from before had 34 to 39 s and 4.3 s, on a calmer machine. Without it they were ready after 30 to 41 s, and the longest was 6.7 s, by a check that had meanwhile become stricter. [The patch](new-host-stands-aside.patch) puts it back |
 | Require two seconds of lateness from every host | Built first. A host on an eighth of a core then left after 4 to 10 s, and writes waited 3 to 3.6 s. One that gets under a third of a core now needs only the last second |
 
 ## Results
@@ -63,4 +63,5 @@ Moving the lead does not pay either. The next replica is 30 ms or more away, and
 - `SlowStart` and `TurnDelays` stay. They keep objects from coming to a cold host, before it is late. We had no quiet machine on which to show that lateness alone would do.
 - A host that stands aside on a crowded machine stays aside and unready while its successors have room, although it might serve a part of its load.
 - Pauses are compared only within a region. A region's only host keeps its objects until it is 150 ms later than its standby, plus the distance.
+- Each object that an edge has a hint for still needs one answer from the late host before it goes elsewhere. We did not time that by itself.
 - None of this has run on many machines, or under a real hypervisor.

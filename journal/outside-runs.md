@@ -710,3 +710,13 @@ It had ten cores of its own, but the machine's other cores ran the suite and the
 | Cold nodes on full cores start the probed objects | 3.5 |
 
 So objects took writes within 4 s of their shard having a leader, and nothing was changed. The rehearsal still took up to a quarter of a core on each node in the first three of those seconds.
+
+## Rolling restarts around the changes for late hosts
+
+Each is one run of `--pin --cores 1 --rate 400 --warm 10 --faults rolling:210`, with only the quick compiler, on a busy machine. All kept every promise that they exercised. The last was judged by the stricter check.
+
+| | The longest owed wait, s | Ready after, s |
+|---|--:|--:|
+| Before | 4.3 | 34 to 39 |
+| New hosts stand aside for their cold code, which [was removed](lateness.md#options). `stutter:7` followed, with 2.2 s | 7.5 | 36 to 54 |
+| As it is | 6.7 | 30 to 41 |
