@@ -43,9 +43,12 @@ These are single runs on five cores of a machine whose other cores were overload
 
 | | Before | After |
 |---|--:|--:|
-| `restarted-host-is-swamped-beside-an-idle-standby`, on five cores in place of six: the longest wait, s | 8.4, and rising at the end | 2.6 |
+| `restarted-host-is-swamped-beside-an-idle-standby`, on five cores in place of six: the longest wait, s | 8.4, and rising at the end | 2.6; 1.7 |
 | `slow-host-keeps-its-objects`, cut short: the same | 5.6 | 4.5 |
+| `somewhat-slow-host-keeps-its-part`: the same | 25, [in an earlier release](slow-hosts.md) | 2.1 |
 | `paused-host-makes-the-tail`: a write's p99 in ms, which is 40 without pauses | 95 until the objects moved | 42 |
+
+One further run of the first script reported 9 s. That wait began before the host had restarted, at the cold standbys. `busy-object-goes-to-a-cold-host` passed with 5.3 s.
 
 In the last, the first objects left after 8 s, and the last after 22 s. The p99 rose by 10 ms during the move. All were back 15 s after the pauses had ended.
 When the pauses went on to the next host every 15 s, the objects moved once, in vain, and then stayed for five more spells. The p99 was 95 to 99 ms during that move and 92 to 95 without.
