@@ -10,6 +10,7 @@ import io.tenure.wire.ClockReading;
 import io.tenure.wire.WakeUp;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -70,19 +71,38 @@ class AlarmTimersTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void ownerCrashes_theNextMakesUpTheTicks_andIsPunctualAgain(long seed) {
-    // A slow turn, a lost entry or a delayed reading would make ticks late, however good the
-    // timers.
+    List<Long> late = lateMillisAfterPlainCrash(seed, /* hasHiccups= */ false);
+
+    assertThat(late).hasSizeBetween(400, 415);
+    assertThat(late.reversed().subList(0, 50)).allMatch(it -> it >= 0 && it < LATEST_MILLIS);
+  }
+
+  /** A hiccup delays the leader's readings, and so some of the last ticks of many a seed. */
+  @Test
+  void ownerCrashesAmidHiccups_theNextIsPunctualAgainInTheMedianSeed() {
+    List<Long> ticks = new ArrayList<>();
+    List<Long> latestMillis = new ArrayList<>();
+    for (int seed = 1; seed <= SEEDS_WITH_HICCUPS; seed++) {
+      List<Long> late = lateMillisAfterPlainCrash(seed, /* hasHiccups= */ true);
+      assertThat(late).allMatch(it -> it >= 0);
+      ticks.add((long) late.size());
+      latestMillis.add(Collections.max(late.reversed().subList(0, 50)));
+    }
+
+    assertThat(medianOf(ticks)).isBetween(400L, 415L);
+    assertThat(medianOf(latestMillis)).isLessThan(LATEST_MILLIS);
+  }
+
+  /** A slow turn or a lost entry would make ticks late, however good the timers are. */
+  private List<Long> lateMillisAfterPlainCrash(long seed, boolean hasHiccups) {
     bench = new Workbench(seed, Game.class);
-    bench.cluster.network.hasHiccups = false;
+    bench.cluster.network.hasHiccups = hasHiccups;
     bench.cluster.fixedTurnNanos = 2_000_000;
     bench.cluster.groups.forEach(group -> group.dropsWork = false);
     start();
     bench.restartHosts();
     bench.world.runFor(15_000);
-
-    List<Long> late = lateMillis();
-    assertThat(late).hasSizeBetween(400, 415);
-    assertThat(late.reversed().subList(0, 50)).allMatch(it -> it >= 0 && it < LATEST_MILLIS);
+    return lateMillis();
   }
 
   /** How many are late depends much on the seed, so the bound holds for the mean of several. */

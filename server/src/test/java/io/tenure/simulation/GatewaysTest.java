@@ -103,6 +103,7 @@ class GatewaysTest {
     assertThat(sentIf(it -> isFrom(site, it) && it.message() instanceof Question)).isEmpty();
     // A call that takes over 0.4 s, as one may that opens a tenancy, also has its host pinged.
     assertThat(sentIf(it -> isFrom(site, it) && it.message() instanceof Carried))
+        .hasSizeLessThanOrEqualTo(101)
         .flatMap(it -> messagesIn((Carried) it.message()))
         .filteredOn(it -> !(it instanceof Ping))
         .hasSize(100);

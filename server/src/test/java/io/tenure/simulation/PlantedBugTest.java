@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Execution(ExecutionMode.CONCURRENT)
 class PlantedBugTest {
   private static final int SEEDS = 200;
+  private static final int FIRST_WRITE_SEEDS = 1000;
 
   @ParameterizedTest
   @CsvSource({
@@ -135,13 +136,17 @@ class PlantedBugTest {
   @CsvSource({"TRIAL_IGNORES_HEIR", "TRIAL_BESIDE_OWN_OBJECT"})
   void ifATrialOverlooksAnInheritedObject_someSeedRunsTwoCopies(
       PlantedBug bug, @TempDir Path scratch) throws Exception {
-    assertBreaks(FirstWriteRace.class, bug, "P0", 1, 1000, scratch);
+    assertBreaks(FirstWriteRace.class, bug, "P0", 1, FIRST_WRITE_SEEDS, scratch);
   }
 
   @Test
   void withNoBug_noReadRunsBesideAFirstWrite() {
-    assertThat(LongStream.rangeClosed(1, 50).mapToDouble(FirstWriteRace::run).sum())
-        .isGreaterThan(50);
+    assertThat(
+            LongStream.rangeClosed(1, FIRST_WRITE_SEEDS)
+                .parallel()
+                .mapToDouble(FirstWriteRace::run)
+                .sum())
+        .isGreaterThan(FIRST_WRITE_SEEDS);
   }
 
   @Test

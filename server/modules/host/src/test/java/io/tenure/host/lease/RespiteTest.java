@@ -25,6 +25,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The host a-1 is its shard's only one at home. Next is b-1, 30 ms away, and then c-1 at 150. */
 class RespiteTest {
@@ -72,6 +73,22 @@ class RespiteTest {
     }
 
     assertThat(respite.standsAside()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.16, 0.25, 0.9})
+  void getsAnEighthOfACoreAndItsCallsNeedMore_standsAsideWithinThreeSeconds(double coresNeeded) {
+    getAnEighthOfACore(coresNeeded, 3);
+
+    assertThat(respite.standsAside()).isTrue();
+  }
+
+  /** No call waits longer than one pause, which is less than a move would cost. */
+  @Test
+  void getsAnEighthOfACoreAndThatIsEnough_nothingMoves() {
+    getAnEighthOfACore(0.1, 30);
+
+    assertThat(changes).isEmpty();
   }
 
   @ParameterizedTest
@@ -243,6 +260,17 @@ class RespiteTest {
       beLate(0, 1);
     }
     return seconds;
+  }
+
+  /** The oldest call's wait grows with the time, and shrinks by what the host serves. */
+  private void getAnEighthOfACore(double coresNeeded, int seconds) {
+    reading = new Reading(0.88, 0.12, 1);
+    for (int i = 0; i < 10 * seconds; i++) {
+      loop.standStill(88);
+      queuedMillis += 88;
+      loop.runFor(12);
+      queuedMillis = Math.max(0, queuedMillis + 12 - Math.round(12 / coresNeeded));
+    }
   }
 
   private void beLate(long millis, int seconds) {
