@@ -39,7 +39,6 @@ final class EdgeRole {
     var hints = new Hints(HINTS, new SecureRandom().nextLong());
     var budgets = Budgets.ofHeap();
     wiring.memory.count(budgets.fetches()::heldBytes);
-    BooleanSupplier isAtSite = () -> wiring.layout().isAtSite(wiring.self.getId());
     for (int i = 0; i < sockets.httpThreads; i++) {
       var loop = NettyLoop.of(loops.next());
       Address address = Address.edgeLane(wiring.self.getId(), i);
@@ -48,18 +47,25 @@ final class EdgeRole {
       loop.allowPauses(
           lane::patienceNanos,
           sockets.httpThreads,
-          () -> isAtSite.getAsBoolean() ? Senders.CLIENTS_OF_A_SITE : Senders.CLIENTS);
+          () -> isAtSite(wiring) ? Senders.CLIENTS_OF_A_SITE : Senders.CLIENTS);
     }
-    // On the links' loop, what it passes on changes no thread, and waits for no client's socket.
-    var links = NettyLoop.of(sockets.links);
+    startGateway(wiring, NettyLoop.of(sockets.links), sockets.isOnlyAnEdge);
+    drainer = HttpServer.start(http, loops, lanes, budgets, YjsProtocol::new, node, wiring.meters);
+  }
+
+  /** On the links' loop, what it passes on changes no thread, and waits for no client's socket. */
+  static void startGateway(Wiring wiring, NettyLoop links, boolean isOnlyAnEdge) {
     Gateway gateway = wiring.start(Address.gateway(wiring.self.getId()), links, Gateway::new);
-    if (sockets.isOnlyAnEdge) {
+    if (isOnlyAnEdge) {
       links.allowPauses(
           () -> Math.max(wiring.transport.patienceNanos(), gateway.patienceNanos()),
           /* sharers= */ 1,
-          () -> isAtSite.getAsBoolean() ? Senders.GATHERERS : Senders.PEERS);
+          () -> isAtSite(wiring) ? Senders.GATHERERS : Senders.PEERS);
     }
-    drainer = HttpServer.start(http, loops, lanes, budgets, YjsProtocol::new, node, wiring.meters);
+  }
+
+  private static boolean isAtSite(Wiring wiring) {
+    return wiring.layout().isAtSite(wiring.self.getId());
   }
 
   /**

@@ -182,6 +182,16 @@ public class CarriedLoop implements SystemLoop, AutoCloseable {
     polling.allowPauses(patienceNanos, sharers, senders, nanoTime());
   }
 
+  /** For a task of a loop with sockets. Whose pace it keeps just now. */
+  public final Senders senders() {
+    return polling.pace().senders();
+  }
+
+  /** For a task of a loop with sockets. How long it may leave them unread just now. */
+  public final long patienceNanos() {
+    return polling.pace().patienceNanos();
+  }
+
   /**
    * Takes this loop from its thread. The caller must have made sure that the thread is in a task of
    * this loop, which it will leave by {@link ThreadReplaced}.

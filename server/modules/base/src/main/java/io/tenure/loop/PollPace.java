@@ -40,6 +40,10 @@ final class PollPace {
     return senders;
   }
 
+  long patienceNanos() {
+    return patienceNanos.getAsLong();
+  }
+
   long waitNanos(long nowNanos) {
     return nextPollNanos - nowNanos;
   }
@@ -66,7 +70,7 @@ final class PollPace {
   }
 
   private Beat chooseBeat(CpuLoad load) {
-    long longestNanos = patienceNanos.getAsLong();
+    long longestNanos = patienceNanos();
     if (senders == Senders.GATHERERS && load != CpuLoad.FULL) {
       return ifItGathers(
           Beat.atMost(Math.min(longestNanos, BRIEF_PAUSE_NANOS)), EVENTS_PER_BRIEF_PAUSE);

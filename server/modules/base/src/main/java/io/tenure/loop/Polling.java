@@ -30,6 +30,10 @@ final class Polling {
     pace = new PollPace(patienceNanos, sharers, senders, CpuLoad::current, nowNanos);
   }
 
+  PollPace pace() {
+    return pace;
+  }
+
   /** Returns whether it has polled. */
   boolean pollIfDue(long nowNanos, Deadlines deadlines) {
     if (isOnBeat ? nextPollNanos - nowNanos > 0 : !isAnnounced) {

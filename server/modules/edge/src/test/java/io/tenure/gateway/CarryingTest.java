@@ -1,5 +1,6 @@
 package io.tenure.gateway;
 
+import static io.tenure.gateway.Bundles.carried;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -84,12 +85,6 @@ class CarryingTest {
 
   private static NodeInfo node(String id, String region, Role role) {
     return NodeInfo.newBuilder().setId(id).setRegion(region).addRoles(role).build();
-  }
-
-  private static Carried carried(Leg leg, Address otherEnd, Message message) {
-    var items = new Items();
-    items.add(otherEnd, message);
-    return items.toCarried(leg);
   }
 
   private List<Letter> passed(Address from, Leg leg, Address otherEnd, Message message) {
