@@ -5,7 +5,11 @@ const SCHEMA = "CREATE VIRTUAL TABLE notes USING fts5(text); CREATE TABLE codes 
 
 export class Journal extends DurableObject {
   #charges = this.cell("charges", 0);
-  #db = this.sql.migrate(1, SCHEMA);
+
+  constructor() {
+    super();
+    this.sql.migrate(1, SCHEMA);
+  }
 
   add({ id, text }: { id: number; text: string }): void { this.sql.execute("INSERT INTO notes (rowid, text) VALUES (?, ?)", id, text); }
   remove({ id }: { id: number }): void { this.sql.execute("DELETE FROM notes WHERE rowid = ?", id); }
