@@ -29,6 +29,8 @@ The seven recorders on a machine of sites used to read all its threads at the sa
 
 The format only rises, so the versions cannot take turns. The later one meets larger tables, and whatever the hypervisor does later in the hour.
 
+Three planned runs of the later version were left out, once it was clear that the sites' machines were full: the room, the gateway and site that freeze alone, and a second run with faults.
+
 ## Telling the clients' queue apart
 
 Two million requests waited for a connection in the last run, and we could not say what that did to the 15 s. A generator in the lost region has 40,000 objects to write to, and 11,000 connections for them.
@@ -48,4 +50,62 @@ We did not ask for the cluster's status each second, since a node that hears fro
 
 ## The answers
 
-The run has not been made yet.
+**No Must was met, and this cluster was too small to say what the servers can do.** The machines that hold six sites and a generator were full under both versions, and generators ran over a minute late.
+The runs are of `a618a64b` and `adae9137`, in this order. [docs/results/adae9137](../docs/results/adae9137) has the reports, and [another page](where-the-time-goes.md) the table of phases. The cluster held 291 core-hours.
+
+Waits are a warm write's, in ms above the floor. A failure is an infinite wait, and so is an object that was not seen to come back.
+
+| Run | Stolen | Echo, p99 | Generators late, p99 | Failed | p50; p99 | The host's objects: half; 99%; all back, s | The region's | Witnesses |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| 1. `a618a64b`, steady | 2.5% | 15.9 | 87 s | **18.3%** | 72; ∞ | | | held |
+| 2. `a618a64b`, faults | 2.6% | 20.7 | 82 s | **13.4%** | 707; ∞ | 5.9; 12.5; **19.9** | 11.3; ∞; **∞** | held |
+| 3. `adae9137`, steady | 2.8% | 19.6 | 99 s | **8.7%** | 158; ∞ | | | held |
+| 4. `adae9137`, faults | 2.4% | 20.3 | 81 s | **20.3%** | 1,147; ∞ | 9.0; 16.5; **∞** | 10.7; ∞; **∞** | **P5 broke,** for 13.4 s |
+
+In each of runs 1 to 3, we stopped one generator that was still minutes behind. Its requests are in no figure, so the true share of failures is up to two points higher, and its last checks were not made. No other generator reported a wrong answer.
+
+### The Musts
+
+Every run lost over 1% of its cores to the hypervisor, so by our rule none says anything about waits, and each may be repeated. That makes no miss a pass. The echo of run 3 raises its limit on p99 from 50 to 59.6 ms.
+
+| | Must | `adae9137` | | What stands in the way |
+|---|---|---|---|---|
+| 1. A region's last object is back | 10 s | Not all came back | **Missed** | Full sites' machines and busy heirs. The quickest generator had all its objects back after 8.4 s |
+| 1. No request fails then | none | 8.9 million | **Missed** | The commonest reasons are all requests that were unanswered or unconnected, with no refusal. 45,000 a second already failed as the region froze |
+| 3. A host's last object is back | 6 s | 99% after 16.5 s, and not all | **Missed** | Calls [waited at the heirs](#what-the-faults-still-show), for up to 1.8 s on average |
+| 4. A warm write's p50 | 15 ms | 158 ms | **Missed** | Full sites' machines, but not only they: a typical traced write took 49 ms, of which 26 lay between site and host, and 21 in the commit |
+| 4. Its p99 | 59.6 ms | ∞ | **Missed** | Requests failed on 8 of the 50 sites' machines. The best generator had 28 ms at p50 and 95 at p99 |
+| 5. The p99 beside a room | 60 ms | Not run | **Not shown** | The same machines would have had to hold the listeners too |
+
+Question 6 was not run either. Question 2 has only bounds: without their time in the clients' queue, half of the region's objects were back after 5.8 s in place of 10.7, and under `a618a64b` after 5.6 in place of 11.3. For the host, the queue was under half a second of the median.
+
+For question 7, **one witness saw the 10 s broken** in run 4, in 5 of its 55 checks. From the moment at which c froze, one object of c took no write for 13.4 s through c's sites, 11.1 s through e's and 10.9 s through d's. The other promises that it tested held, and the other witness saw no breach.
+Its sites were on the full machines, but so were they in run 2, where the promise held. We have not found the cause.
+
+### Why the sites' machines were full
+
+| In a steady run | [The last cluster](three-hundred-sites.md#the-second-cluster), `633350bd` | `a618a64b` | `adae9137` |
+|---|--:|--:|--:|
+| Busy cores of the 200 on the sites' machines | 135 | 169 | 175 |
+| The clients' threads that wait for a core, on an average machine | 0.9 | 9.8 | 13.2 |
+| Busy cores in the nodes: sites; gateways; stores | 75; 12; 30 | 97; 15; 38 | 98; 15; 40 |
+| CPU in the nodes for an answered request, µs | 291 | 464 | 428 |
+| The echo's median, ms | 2.1 | 3.4 | 3.9 |
+| A typical traced write: between site and host; the commit, ms | 17.4; 8.5 | 23.6; 18.6 | 26.2; 20.9 |
+| Packets for a request at a site; at a gateway | 1.03; 1.88 | 1.13; 2.01 | 1.39; 2.28 |
+
+All three kinds of node took about a quarter more CPU than in the last cluster, and the bare echo was slower too. So these machines were probably slower, though we ran no `633350bd` on them to prove it.
+Our wrong guess was that the smallest cluster that had carried the load once would carry it again. The next needs about seven cores for six sites and their generator.
+
+`adae9137` sends more packets than `a618a64b`, and its traced write was no quicker here. One run of each, with different shares of failures, cannot rank them.
+
+### What the faults still show
+
+- **The leads now follow the heirs at once.** The frozen region's three shards were led from their refuges after 2.0 to 2.1 s. Under `a618a64b` that took 6.3, 18.1 and 18.2 s.
+- **That did not bring the objects back sooner.** After 10 s, 181,000 of the region's 397,000 were back, against 163,000. After 20 s it was 295,000 against 330,000. The busiest host was 88 to 95% busy, and hosts still made 28,000 to 77,000 claims a second.
+- **The host's objects came back more slowly than under `a618a64b`.** After 8 s, 54,000 of 137,000 were back, against 108,000. From the seventh second to the fourteenth, a traced call waited 0.8 to 1.8 s before its turn, on average.
+  Hosts refused up to 11,900 calls a second, and made only 7,000 to 11,000 claims a second from the sixth to the tenth. Under `a618a64b` they refused none, and made 17,000 to 22,000. Fewer requests failed, though: 46,000 against 123,000.
+  This may be a regression for heirs that are short of cores. It is one run of each, and needs a test of its own.
+- In both versions, the frozen host's shard was led from region a until the thaw, while its heirs were in b.
+
+Storing the objects under `a618a64b` took 615 s. One store had a third of its time stolen, and served 83% of the late calls. After a restart of all 345 nodes, `a618a64b` was ready in 50 s, and `adae9137` in 47, at format 6.

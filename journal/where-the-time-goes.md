@@ -3,6 +3,24 @@
 The main job at its full size: `peak-cluster`, which is 400,000 requests and as many deliveries a second, to 40 million objects in five regions, with TLS and tokens.
 [`bench/fleet`](../bench/fleet/README.md#where-the-time-goes) prints the figures of the table, and defines its columns.
 
+## The newest run, on full machines
+
+The servers are those of `adae9137`, on a cluster of the same shape as below, with 60 s of warming up and 40 s measured. **The sites' machines were full, and 8.7% of the requests failed.** So this table mostly shows those machines, and the older one stays as the better picture of the servers.
+[`a618a64b` failed 18.3% there](full-size-again.md#the-answers). The hypervisor withheld 2.8% of the servers' cores, and a bare echo took 3.9 ms at the median and 19.6 at p99.
+
+The start and the storing are `a618a64b`'s, since `adae9137` made neither. Its restart of all nodes took 47 s. The columns and limits are explained under the next heading.
+
+| Phase | Limit | Half | 90% | Last | Computing | Sending | Disk | Stolen | Idle | Waiting for | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|---|
+| Start | 1.6 s | 77.5 s | 78.1 s | 78.9 s | 69; 14; 10% | 28; 8; 12% | 0; 0; 0% | 1; 1; 2% | 1; 76; 75% | The founding, 52%; the process to listen, 27%; the first shards, 14% | There is no tail |
+| Storing | 17 s | 395 s | 519 s | 615 s | 25; 7; 33% | 25; 19; 27% | 0; 0; 1% | 3; 5; 6% | 47; 70; 33% | Of a call's 614 ms: its lease, 36%; the lookup and a second attempt, 33%; distance, 13%; the commit, 13% | A slower machine: one store of c, with 32% stolen, served 83% of the late calls |
+| Warm-up | 0.6 s | 35.7 s | 47.4 s | 62.8 s | 57; 6; 27% | 22; 16; 19% | 0; 0; 1% | 4; 2; 2% | 18; 76; 51% | Of a call's 157 ms: between site and host, 34%; the reply's release, 23%; its lease and its state, 22%; distance, 19% | Busier machines of sites, in d and e |
+| 40 s of load | 40.1 s | 40.5 s | 88.1 s | 149.7 s | 42; 9; 31% | 43; 35; 32% | 0; 0; 1% | 6; 4; 2% | 9; 53; 34% | Of a call's 125 ms: distance, 48%; between site and host, 33%; the commit, 10% | Generators that fell behind on full machines |
+| The typical warm write: **158 ms** above its floor | 4.1 ms | 120 ms | 9.2 s | failed | | | | | | Of a traced write's 49 ms: between site and host, 26; the host's queue, 1.5; the commit, 21 | |
+| The slowest 1%: **failed** | 4.1 ms | 901 ms | failed | failed | | | | | | Of a traced write's 474 ms: between site and host, 290; the host's queue, 120; the commit, 36 | 30% passed one store, which was 72% busy against 62% |
+
+What stood in the way was [the sites' machines](full-size-again.md#why-the-sites-machines-were-full), where 13 of the clients' threads waited for a core on average. Behind them, the one thread of a store's tunnel was 76% busy, and the commit took 21 ms where it had taken 8.5.
+
 ## The table
 
 The servers are those of `633350bd`: 300 sites, 30 gateways of four cores, and 15 nodes that were host and store, with 104 cores. It is the first of [nine runs](three-hundred-sites.md#the-second-cluster), and the one with the best p99. It had 40 s of warming up and 40 s measured.
