@@ -24,4 +24,4 @@ The test first used seed 1355, which stopped breaking the rule when the new data
 Seed 1115 breaks it at 56c454a7, but no longer with the changes up to 0ee33212. Those were not aimed at this bug, and have probably only shifted its timing.
 
 The search used to run in parallel over all seeds up to 10,000, so the seeds that it met depended on the machine's cores. It now plays a hundred at a time, in order.
-On seven cores it had met seed 8250 of a24f3ed5, in which the transfer `t51` got no final answer at all, without any fault. That was not traced, and may be a graver form of this bug.
+On seven cores it had met seed 8250 of a24f3ed5, in which the transfer `t51` got no final answer at all, without any fault. That was [another bug](turn-that-starts-over-never-fits.md), which is mended.

@@ -7,6 +7,7 @@ import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.calls.legacy.PlainCalls;
 import io.tenure.host.turn.Messaging;
 import io.tenure.host.turn.OutboxRows;
+import io.tenure.host.turn.RestartedTurns;
 import io.tenure.host.turn.Turn;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
@@ -129,6 +130,7 @@ public final class CallingTurn {
   private boolean hasSavedNotice;
   private boolean hasMistakenAWrite;
   private boolean callsIndependently;
+  private boolean calleeWantsKeys;
   private boolean hasAppliedPlainCall;
   private boolean hasTimeFromCallee;
 
@@ -332,6 +334,10 @@ public final class CallingTurn {
         request.earlierAttempt().getMayHaveChangedOthers() || hasAppliedPlainCall);
     if (isRoot()) {
       admission.open(transaction);
+      RestartedTurns restarted = messaging.restartedTurns;
+      if (!restarted.isEmpty() && restarted.contains(activation.object(), retryKey())) {
+        noteThatCalleeWantsKeys();
+      }
     }
     long nowNanos = context.nanoTime();
     long leftNanos = Math.min(request.leftNanos(nowNanos), LONGEST_WAIT_NANOS);
@@ -340,6 +346,16 @@ public final class CallingTurn {
     long marginNanos =
         Math.min(leftNanos / 10, REPLY_NANOS) >> Math.min(origin.getWaitingCount(), Integer.SIZE);
     deadlineNanos = nowNanos + leftNanos - (origin.hasAge() ? marginNanos : 0);
+  }
+
+  private void noteThatCalleeWantsKeys() {
+    calleeWantsKeys = true;
+    callsIndependently = true;
+  }
+
+  /** Another sender of a guessable key has this one only once the first has saved its notice. */
+  private String retryKey() {
+    return request.independentKeys().getKey();
   }
 
   /** How the turn ends if its transaction has outgrown a limit. */
@@ -400,6 +416,9 @@ public final class CallingTurn {
             alarm.keyIn(turn, spareKey);
           }
         });
+    if (calleeWantsKeys) {
+      messaging.restartedTurns.add(activation.object(), retryKey());
+    }
   }
 
   /**
@@ -600,7 +619,9 @@ public final class CallingTurn {
     if (!transaction.getProgress().getRefusal().isEmpty()) {
       refusal = refuse(transaction.getProgress().getRefusal());
     } else if (reply.getStatus() == Status.ABORTED) {
-      callsIndependently |= transaction.getProgress().getWantsRootKeys();
+      if (transaction.getProgress().getWantsRootKeys()) {
+        noteThatCalleeWantsKeys();
+      }
       isAborted = true;
     } else if (reply.getStatus() == Status.NOT_READ_ONLY
         && journal.wanted().isIndependent()
@@ -764,6 +785,9 @@ public final class CallingTurn {
     if (hasPreparedCallees()) {
       activation.decisions().announce(decision);
       messaging.transactions.increment();
+    }
+    if (calleeWantsKeys && outcome instanceof Outcome.Returned) {
+      messaging.restartedTurns.remove(activation.object(), retryKey());
     }
     CallProgress progress = transaction.getProgress();
     List<KeyedCall> spent = request.isSavedWork() ? spentCalls(outcome) : List.of();

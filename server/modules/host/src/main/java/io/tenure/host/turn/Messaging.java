@@ -22,6 +22,7 @@ public final class Messaging {
   public final ShardClocks shardClocks;
   public final AgeClock ageClock;
   public final HeardTime time = new HeardTime();
+  public final RestartedTurns restartedTurns = new RestartedTurns();
 
   /** For the results of effects that wait for their hook. */
   public final Limiter effectResults;
