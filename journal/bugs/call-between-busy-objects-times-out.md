@@ -15,7 +15,7 @@ This is read from traces of the calls and replies. An object serves one transact
 - In seed 1115, the call `t64.0` waits 4.5 s for `bank.4`, and its caller catches the time-out. Meanwhile that account takes part in two other transactions, and starts its own turn `t66` three times, since two attempts are aborted. The third takes over 2 s.
 - In seed 1355, the client's request `t30` queues at `bank.3` for 9.2 of its 9.5 s. Four of those go to `t26`, which is aborted once and then times out itself. The retry of `t30` succeeds.
 
-Neither is a deadlock. No fix has been tried. Clients' requests are served in the order of their arrival, so another order would give the time-out to another request. Shorter locks would help, but that is work on speed.
+Neither is a deadlock. Dating a turn by its request's arrival, and not by its first call, made it worse: 6 of 120 calm seeds broke the rule in place of 1. Clients' requests are served in the order of their arrival, so another order would give the time-out to another request. Shorter locks would help, but that is work on speed.
 
 ## Tests
 

@@ -20,8 +20,8 @@ The retry thus does at once what it would have done after the abort, so no messa
 ## Cost
 
 The first request still fails, as does the first on each new host. A loop remembers 1,024 such turns. A request without a key has no retry, and such a turn still never fits.
-Letting the callee ask the root for its keys would spare the second run altogether. That changes the protocol, and was not tried.
+The root could instead always pass its keys on, and save the notice when a callee announces its call. That would spare the second run altogether. It changes the protocol and has no model yet, so it is only [a patch](../patches/notice-at-the-announcement.patch), which has run nothing but the bank storm.
 
 ## Tests
 
-`LateIndependentCallTest` fails for a client and for a message without the fix.
+`LateIndependentCallTest` fails for a client and for a message without the fix. With the fix applied to a24f3ed5, `t51` succeeds.

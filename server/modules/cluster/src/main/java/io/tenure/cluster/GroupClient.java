@@ -7,6 +7,7 @@ import io.tenure.wire.Answer;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Question;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,12 +44,17 @@ public final class GroupClient {
     int sends;
     int forwards;
     boolean wasDeclined;
+    boolean wasRepeatedEarly;
   }
 
   private final Context context;
   private final Leaders leaders;
   private final Map<Long, Open> open = new LinkedHashMap<>();
   private final SilentReplicas silent = new SilentReplicas();
+
+  /** By group: the id of the latest question about a key that it has answered. */
+  private final Map<Integer, Long> answeredKeys = new HashMap<>();
+
   private long nextId;
 
   public GroupClient(Context context) {
@@ -109,6 +115,9 @@ public final class GroupClient {
       return;
     }
     open.remove(answer.getId());
+    if (asked.question.hasFindKey()) {
+      answeredKeys.merge(asked.group, answer.getId(), Math::max);
+    }
     if (asked.wanted.getAsBoolean()) {
       asked.then.accept(answer, asked.group);
     }
@@ -162,10 +171,25 @@ public final class GroupClient {
         send(asked);
       } else if (nowNanos - asked.sentNanos > DOUBT_NANOS) {
         leaders.watch(asked.group);
+        repeatIfOvertaken(asked);
       }
       if (asked.question.hasFindHome() && !asked.wasDeclined) {
         leaveSilentReplica(asked, nowNanos);
       }
+    }
+  }
+
+  /**
+   * A store drops the reads that are too many. An object stands still until its key is found, and
+   * so do all that wait for its locks. A store that is only slow answers no later question first.
+   */
+  private void repeatIfOvertaken(Open asked) {
+    if (asked.question.hasFindKey()
+        && !asked.wasRepeatedEarly
+        && !asked.sentTo.isEmpty()
+        && answeredKeys.getOrDefault(asked.group, Long.MIN_VALUE) > asked.question.getId()) {
+      asked.wasRepeatedEarly = true;
+      context.outbox().send(Address.replica(asked.sentTo, asked.group), asked.question);
     }
   }
 

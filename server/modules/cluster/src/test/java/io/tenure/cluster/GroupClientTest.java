@@ -123,6 +123,37 @@ class GroupClientTest {
     assertThat(asked).containsExactly("near", "near", "far", "far");
   }
 
+  @Test
+  void aLaterKeyHasBeenFound_theEarlierOneIsAskedForOnceMoreAfter400Millis() {
+    long dropped = findKey();
+    answer(findKey());
+    tickAfter(350);
+    assertThat(asked).hasSize(2);
+
+    tickAfter(100);
+    tickAfter(100);
+
+    assertThat(asked).hasSize(3);
+    assertThat(lastId).isEqualTo(dropped);
+  }
+
+  @Test
+  void theLeaderIsWorkingThroughAQueueOfKeys_noneIsAskedForEarly() {
+    long first = findKey();
+    findKey();
+    answer(first);
+
+    tickAfter(900);
+
+    assertThat(asked).hasSize(2);
+  }
+
+  private long findKey() {
+    client.heardOf(Leader.newBuilder().setNode("near").setTerm(2).build());
+    client.ask(0, Question.newBuilder().setFindKey("key"), () -> true, _ -> {});
+    return lastId;
+  }
+
   private void lookUp() {
     client.ask(
         0,
