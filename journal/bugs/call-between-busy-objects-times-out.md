@@ -15,7 +15,7 @@ This is read from traces of the calls and replies. An object serves one transact
 - In seed 1115, the call `t64.0` waits 4.5 s for `bank.4`, and its caller catches the time-out. Meanwhile that account takes part in two other transactions, and starts its own turn `t66` three times, since two attempts are aborted. The third takes over 2 s.
 - In seed 1355, the client's request `t30` queues at `bank.3` for 9.2 of its 9.5 s. Four of those go to `t26`, which is aborted once and then times out itself. The retry of `t30` succeeds.
 
-Neither is a deadlock. No fix has been tried. Clients' requests are served in the order of their arrival, so another order would give the time-out to another request. Shorter locks would help, but that is work on speed.
+Neither is a deadlock. Dating a turn by its request's arrival, and not by its first call, made it worse: 6 of 120 calm seeds broke the rule in place of 1. Clients' requests are served in the order of their arrival, so another order would give the time-out to another request. Shorter locks would help, but that is work on speed.
 
 ## Tests
 
@@ -24,4 +24,4 @@ The test first used seed 1355, which stopped breaking the rule when the new data
 Seed 1115 breaks it at 56c454a7, but no longer with the changes up to 0ee33212. Those were not aimed at this bug, and have probably only shifted its timing.
 
 The search used to run in parallel over all seeds up to 10,000, so the seeds that it met depended on the machine's cores. It now plays a hundred at a time, in order.
-On seven cores it had met seed 8250 of a24f3ed5, in which the transfer `t51` got no final answer at all, without any fault. That was not traced, and may be a graver form of this bug.
+On seven cores it had met seed 8250 of a24f3ed5, in which the transfer `t51` got no final answer at all, without any fault. That was [another bug](turn-that-starts-over-never-fits.md), which is mended.
