@@ -29,7 +29,7 @@ class PlantedBugTest {
 
   @ParameterizedTest
   @CsvSource({
-    "NO_EPOCH_CHECK, P1",
+    "NO_EPOCH_CHECK, fence",
     "REPLY_BEFORE_COMMIT, P1",
     "READ_AFTER_LEASE, P0",
     "GUESS_TRUSTS_ANY_LEASE, P0",
@@ -44,6 +44,20 @@ class PlantedBugTest {
   void withAPlantedBug_someSeedBreaksThePromise(
       PlantedBug bug, String promise, @TempDir Path scratch) throws Exception {
     assertBreaks(Simulation.class, bug, promise, 1, scratch);
+  }
+
+  /** About one seed in seven does. With every check on, nearly all of those end at the fence. */
+  @Test
+  void withNoEpochCheck_randomFaultsLoseAWrite(@TempDir Path scratch) throws Exception {
+    assertBreaks(Simulation.JudgedByClients.class, PlantedBug.NO_EPOCH_CHECK, "P1", 1, scratch);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aCommitComesLate_onlyWithNoEpochCheckIsAWriteLost(long seed, @TempDir Path scratch)
+      throws Exception {
+    assertThatCode(() -> LateCommit.run(seed)).doesNotThrowAnyException();
+    assertBreaks(LateCommit.class, PlantedBug.NO_EPOCH_CHECK, "P1", seed, 1, scratch);
   }
 
   @ParameterizedTest

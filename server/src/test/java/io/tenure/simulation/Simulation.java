@@ -94,17 +94,27 @@ public final class Simulation {
 
   /** The same, where each group's log may be kept by the real Raft. */
   static Summary run(long seed, boolean runsRaft) {
-    var simulation = new Simulation(seed, runsRaft);
+    return new Simulation(seed, runsRaft).playOrExplain();
+  }
+
+  /** The same without the checks of leases and fences, which end a run before its verdict. */
+  public static final class JudgedByClients {
+    private JudgedByClients() {}
+
+    public static Object run(long seed) {
+      var simulation = new Simulation(seed, /* runsRaft= */ false);
+      simulation.cluster.checksLeases = false;
+      return simulation.playOrExplain();
+    }
+  }
+
+  private Summary playOrExplain() {
     try {
-      return simulation.play();
+      return play();
     } catch (AssertionError | RuntimeException failure) {
       throw new AssertionError(
           "%s%nReplay with -Dseed=%d. %s%n%s"
-              .formatted(
-                  failure.getMessage(),
-                  seed,
-                  simulation.weather,
-                  String.join("\n", simulation.world.diary)),
+              .formatted(failure.getMessage(), world.seed, weather, String.join("\n", world.diary)),
           failure);
     }
   }
