@@ -9,7 +9,7 @@ CI failed after a day's work on speed. With `NO_EPOCH_CHECK` planted, none of th
 ## The cause
 
 The planted bug lets an ended tenancy's commit set an object's sequence back. If a successor holds the object, the shard refuses its next commit, and the simulation's check of the fence ends the run before the clients' verdict.
-In seed 25 hosts released idle objects after 100 ms. A late commit with epoch 8 and sequence 8 overwrote epoch 13 and sequence 13 just when nobody held the lease. The next owner went on from there, so no commit was refused, and the verdict found five writes missing. Any change of timing could undo that.
+In seed 25 hosts released idle objects after 100 ms. A late commit with epoch 8 and sequence 8 overwrote epoch 13 and sequence 13 just when nobody held the lease. The next owner went on from there, so no commit was refused, and five commits were gone. Any change of timing could undo that.
 
 No check has gone blind. These are the outcomes of seeds 1 to 200 with the planted bug:
 
