@@ -2,12 +2,14 @@ package io.tenure.backup;
 
 import com.google.protobuf.ByteString;
 import io.tenure.legacy.OldCommits;
+import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.KeyRange;
 import io.tenure.wire.Lease;
 import io.tenure.wire.PreparedCommit;
 import io.tenure.wire.RestoreHead;
+import io.tenure.wire.RestorePieces;
 import io.tenure.wire.StateKeys;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -97,6 +99,21 @@ public final class BackedUpObject {
   /** How often it had been erased. */
   public long erasures() throws BackupException, IOException {
     return unfinishedRestore().erasures();
+  }
+
+  /** Whether Tenure's own alarm was set, which erases deleted data. */
+  boolean awaitsSweep() throws BackupException, IOException {
+    List<ByteString> tables = new ArrayList<>();
+    states.forEachRow(
+        object,
+        AlarmTable.KEY,
+        RestorePieces.keyAfter(AlarmTable.KEY),
+        row -> tables.add(row.getValue()));
+    try {
+      return AlarmTable.decode(ByteString.copyFrom(tables)).find(AlarmTable.SWEEP).isPresent();
+    } catch (AlarmTable.Damaged _) {
+      return false;
+    }
   }
 
   /** The record of its latest restore. */

@@ -161,7 +161,7 @@ final class ObjectsCommand {
       var present = new Present(own, edges, scratch);
       var runs = new RestoreRuns(states.manifest().id(), type != null ? Set.of(type) : objects);
       if (type != null) {
-        objects.addAll(present.changedSince(states, wanted, runs));
+        objects.addAll(present.changedSince(moment, states, wanted, runs));
         objects.removeIf(moment::isErased);
         archive.noteOnPlacesNotGiven().ifPresent(System.out::println);
       }

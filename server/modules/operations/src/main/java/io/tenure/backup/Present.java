@@ -6,16 +6,12 @@ import io.tenure.backup.archive.Moment;
 import io.tenure.backup.archive.Times;
 import io.tenure.backup.open.StateDigest;
 import io.tenure.runtime.alarms.AlarmTable;
-import io.tenure.wire.Entry;
 import io.tenure.wire.ObjectNames;
-import io.tenure.yjs.YjsRows;
 import java.io.IOException;
-import java.math.BigInteger;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /**
  * The objects of a live cluster as they are now, by its archive.
@@ -48,15 +44,18 @@ record Present(Optional<Archive> own, RestoreClient edges, Scratch scratch) {
   }
 
   /**
-   * The objects of a type whose state is not what it was, or that have had events since.
+   * The objects of a type whose state is not what it was, or that have had events since. Tenure's
+   * own erasing of deleted data is no change.
    *
+   * @param then their states at that moment
    * @param runs is told of each object's latest restore
    */
-  Set<String> changedSince(StateTable then, Selection type, RestoreRuns runs)
+  Set<String> changedSince(Moment moment, StateTable then, Selection type, RestoreRuns runs)
       throws BackupException, IOException, InterruptedException {
     StateTable now = of(type);
     boolean isOneHistory = then.manifest().isContinuedBy(now.manifest());
     Set<String> changed = new LinkedHashSet<>();
+    var swept = new SweptObjects();
     boolean[] isAny = {false};
     now.forEachObject(
         some -> {
@@ -66,8 +65,11 @@ record Present(Optional<Archive> own, RestoreClient edges, Scratch scratch) {
             BackedUpObject after = now.object(object);
             if (!isOneHistory || !hasSameCommits(before, after)) {
               runs.note(object, after.restoreHead());
-              if (differ(object, before, after)) {
+              if (differ(before, after)) {
                 changed.add(object);
+                if (isOneHistory && !hasEmitted(before, after)) {
+                  swept.consider(object, before, after);
+                }
               }
             }
           }
@@ -77,7 +79,7 @@ record Present(Optional<Archive> own, RestoreClient edges, Scratch scratch) {
           isAny[0] = true;
           for (String object : some) {
             BackedUpObject after = now.object(object);
-            if (after.lease().getSequence() == 0 && differ(object, then.object(object), after)) {
+            if (after.lease().getSequence() == 0 && differ(then.object(object), after)) {
               changed.add(object);
             }
           }
@@ -86,6 +88,7 @@ record Present(Optional<Archive> own, RestoreClient edges, Scratch scratch) {
       throw new BackupException(
           "the archive has no object of the type " + ObjectNames.typeOf(type.prefix()));
     }
+    changed.removeAll(swept.findIn(own.orElseThrow(), moment.time()));
     return changed;
   }
 
@@ -94,37 +97,22 @@ record Present(Optional<Archive> own, RestoreClient edges, Scratch scratch) {
         && after.lease().getPreparedSequence() == 0;
   }
 
-  /** A commit may store no more than the result of a key. A restore skips an event's number. */
-  private boolean differ(String object, BackedUpObject before, BackedUpObject after)
+  /** A commit may store no more than the result of a key. */
+  private boolean differ(BackedUpObject before, BackedUpObject after)
       throws BackupException, IOException, InterruptedException {
-    if (after.lastEvent()
-        > Math.max(before.lastEvent(), after.restoreHead().getReplacedAtEvent())) {
-      return true;
-    }
-    // Each edit of a Yjs document has an event, while its sweep rewrites the same content.
-    boolean hasSameDocument =
-        after.lastEvent() > 0
-            && after.lastEvent() == before.lastEvent()
-            && after.restoreHead().equals(before.restoreHead());
-    Predicate<Entry> counts =
-        row -> !hasSameDocument || !YjsRows.isOfDocument(object, row.getKey());
     try {
-      return !digestOf(before, counts).equals(digestOf(after, counts));
+      return hasEmitted(before, after)
+          || !StateDigest.of(before::forEachRowInOrder, scratch)
+              .equals(StateDigest.of(after::forEachRowInOrder, scratch));
     } catch (AlarmTable.Damaged _) {
       return true;
     }
   }
 
-  private BigInteger digestOf(BackedUpObject state, Predicate<Entry> counts)
-      throws BackupException, IOException, InterruptedException {
-    return StateDigest.of(
-        visitor ->
-            state.forEachRowInOrder(
-                row -> {
-                  if (counts.test(row)) {
-                    visitor.visit(row);
-                  }
-                }),
-        scratch);
+  /** A restore skips an event's number. */
+  private static boolean hasEmitted(BackedUpObject before, BackedUpObject after)
+      throws BackupException, IOException {
+    return after.lastEvent()
+        > Math.max(before.lastEvent(), after.restoreHead().getReplacedAtEvent());
   }
 }

@@ -120,9 +120,7 @@ final class Undo {
 
   private void note(Change change) throws IOException {
     Commit commit = Commit.parse(change.getCommit());
-    boolean changesState = commit.deletesObject() || commit.rare().getClearsCount() > 0;
     for (Entry write : commit.copyOfWrites()) {
-      changesState |= !StateKeys.isLasting(write.getKey());
       if (write.getKey().equals(StateKeys.RESTORE_HEAD)) {
         RestoreHead head = RestoreHead.parseFrom(write.getValue());
         if ((head.getId() == id || head.getRun().equals(run)) && RestoreRuns.isDecided(head)) {
@@ -131,7 +129,7 @@ final class Undo {
         }
       }
     }
-    if (changesState) {
+    if (SweptObjects.changesState(commit)) {
       written.put(change.getObject(), change.getTime());
     }
   }

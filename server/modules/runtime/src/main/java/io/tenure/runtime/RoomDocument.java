@@ -33,6 +33,9 @@ public interface RoomDocument {
      */
     Optional<Outcome> sweep(TurnState state, Sweeps.Moment moment);
 
+    /** Whether the stored rows say that a sweep has work to do. */
+    boolean needsSweep(TurnState state);
+
     /** See {@link Sweeps#lastDeletedEvent}. */
     long lastDeletedEvent(TurnState state, long lastGoneEvent);
 

@@ -52,6 +52,9 @@ public interface SqlEngine {
   /** One turn of erasing deleted data. */
   Outcome sweep(TurnState state, long nowMillis);
 
+  /** Whether the stored rows say that a sweep has work to do. */
+  boolean needsSweep(TurnState state);
+
   /** The row in words for an operator, or null if it tells nothing about a database. */
   String describe(ByteString key, ByteString value);
 }

@@ -1,5 +1,6 @@
 package io.tenure.runtime;
 
+import io.tenure.runtime.alarms.AlarmTable;
 import java.util.Optional;
 import java.util.ServiceLoader;
 
@@ -27,6 +28,26 @@ public final class Sweeps {
     return lastGoneEvent == 0 || DOCUMENTS.isEmpty()
         ? lastGoneEvent
         : DOCUMENTS.get().lastDeletedEvent(state, lastGoneEvent);
+  }
+
+  /**
+   * Sets the alarm for a state that has come without it, if its own rows say that deleted data is
+   * left. Returns whether it has. It may have to load rows, which may hold anything.
+   */
+  public static boolean resume(TurnState state) {
+    boolean isUnfinished =
+        SqlEngine.INSTALLED.filter(it -> it.needsSweep(state)).isPresent()
+            || DOCUMENTS.filter(it -> it.needsSweep(state)).isPresent();
+    try {
+      if (!isUnfinished || AlarmTable.readFrom(state).find(AlarmTable.SWEEP).isPresent()) {
+        return false;
+      }
+      // Its first turn sets it for the time that the rows name.
+      AlarmTable.readFrom(state).ensureSweepBy(0, state);
+      return true;
+    } catch (AlarmTable.Damaged _) {
+      return false;
+    }
   }
 
   /** The alarm has been removed from the state, and is set again if work remains. */

@@ -1,11 +1,6 @@
 package io.tenure.yjs;
 
-import com.google.protobuf.ByteString;
 import io.tenure.runtime.TurnState;
-import io.tenure.runtime.values.DeclaredTypes;
-import io.tenure.runtime.values.UnfitValue;
-import io.tenure.runtime.values.ValueCodec;
-import java.util.List;
 
 /**
  * What the latest sweep has dropped. A lease has one number for the events that went with a sweep
@@ -18,22 +13,12 @@ record DroppedEvents(long through, long lastDeleted) {
   static final String FIELD = "(yjs)dropped-events";
   static final DroppedEvents NONE = new DroppedEvents(0, 0);
 
-  private static final ValueCodec CODEC =
-      new ValueCodec(new DeclaredTypes(Yjs.class.getClassLoader()), DroppedEvents.class);
+  private static final OwnCell<DroppedEvents> CELL =
+      new OwnCell<>(FIELD, DroppedEvents.class, NONE);
 
   /** Runs none of the object's code. May throw {@link TurnState.NotLoaded}. */
   static DroppedEvents in(TurnState state) {
-    for (String prefix : List.of("", EmbeddedYjs.FIELD_PREFIX)) {
-      ByteString row = state.get(StoredAuthors.keyOfCell(prefix + FIELD));
-      if (row != null) {
-        try {
-          return (DroppedEvents) CODEC.decode(row);
-        } catch (UnfitValue _) {
-          // A damaged row must not keep sockets out of the room.
-        }
-      }
-    }
-    return NONE;
+    return CELL.in(state);
   }
 
   /** Takes the lease's number, which a later deletion or restore has raised beyond this record. */

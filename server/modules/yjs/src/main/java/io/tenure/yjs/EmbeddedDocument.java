@@ -43,6 +43,11 @@ public final class EmbeddedDocument implements RoomDocument {
     }
 
     @Override
+    public boolean needsSweep(TurnState state) {
+      return Erasure.in(state).isUnfinished();
+    }
+
+    @Override
     public long lastDeletedEvent(TurnState state, long lastGoneEvent) {
       return DroppedEvents.in(state).lastDeletedOf(lastGoneEvent);
     }

@@ -1,5 +1,7 @@
 package io.tenure.yjs;
 
+import io.tenure.runtime.TurnState;
+
 /**
  * How far the erasing of a document's deleted content has got. This is a stored format.
  *
@@ -13,7 +15,18 @@ record Erasure(boolean isWanted, long seenEvent, long dueMillis, long latestMill
   static final String FIELD = "(yjs)erasure";
   static final Erasure IDLE = inPassUpTo(0, /* isWantedAgain= */ false);
 
+  private static final OwnCell<Erasure> CELL = new OwnCell<>(FIELD, Erasure.class, IDLE);
+
+  /** May throw {@link TurnState.NotLoaded}. */
+  static Erasure in(TurnState state) {
+    return CELL.in(state);
+  }
+
   static Erasure inPassUpTo(long endChunk, boolean isWantedAgain) {
     return new Erasure(isWantedAgain, -1, 0, 0, endChunk);
+  }
+
+  boolean isUnfinished() {
+    return isWanted || endChunk > 0;
   }
 }

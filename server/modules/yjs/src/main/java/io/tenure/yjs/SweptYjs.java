@@ -70,7 +70,7 @@ final class SweptYjs extends Yjs {
       }
     }
     Erasure after = erasure.get();
-    if (after.isWanted() || after.endChunk() > 0) {
+    if (after.isUnfinished()) {
       TurnState state = YjsType.STATE.get();
       AlarmTable.readFrom(state).ensureSweepBy(Math.max(nowMillis, after.dueMillis()), state);
     }

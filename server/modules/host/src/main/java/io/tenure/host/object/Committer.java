@@ -40,8 +40,7 @@ record Committer(Tenancy tenancy) {
     }
     Events events = null;
     // Edges would end a swept room's editors. One that lacks a dropped event hears so from storage.
-    boolean tellsOfDrop =
-        turn.dropsEvents() && !(request.work instanceof Work.Ring ring && ring.isSweep());
+    boolean tellsOfDrop = turn.dropsEvents() && !turn.isSweep();
     if ((!turn.events().isEmpty() || tellsOfDrop) && !activation.subscribers().isEmpty()) {
       long first = turn.lastEvent() - turn.events().size() + 1;
       events = Events.of(first, turn.events(), tellsOfDrop);

@@ -216,6 +216,11 @@ public final class LiveObject {
     return wasAwake;
   }
 
+  /** The number of its latest commit. */
+  long sequence() {
+    return sequence;
+  }
+
   boolean isNext(Commit commit) {
     return commit.epoch() == epoch && commit.sequence() == sequence + 1;
   }

@@ -77,7 +77,7 @@ final class Recovery {
     Turn turn = live.newTurn();
     var rows = new RestoreRows(turn);
     try {
-      rows.copyOn(activation.type());
+      rows.copyOn(activation.type(), live);
     } catch (RestoreRows.Damaged _) {
       activation.refuseWaiting(RestoreRows.REFUSAL);
       return;

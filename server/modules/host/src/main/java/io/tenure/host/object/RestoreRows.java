@@ -9,6 +9,7 @@ import io.tenure.host.reply.Replies;
 import io.tenure.host.turn.RawSocketRows;
 import io.tenure.host.turn.Turn;
 import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.Sweeps;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.wire.ClusterMap;
@@ -26,7 +27,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -74,11 +74,7 @@ record RestoreRows(Turn turn) {
 
   /** Answers with the head, from which the command sees whether its piece was taken. */
   Reply.Builder serve(
-      ByteString arguments,
-      Tenancy tenancy,
-      long nowMillis,
-      BooleanSupplier objectExists,
-      ObjectType type) {
+      ByteString arguments, Tenancy tenancy, long nowMillis, LiveObject live, ObjectType type) {
     Layout layout = tenancy.shared.context().layout();
     RestoreRequest request = parse(RestoreRequest.parser(), arguments).orElse(null);
     boolean bringsState = request != null && (request.getNumber() != 0 || request.getOnlyCreates());
@@ -103,12 +99,12 @@ record RestoreRows(Turn turn) {
       put(head().toBuilder().setRun(request.getRun().toBuilder().setHasEnded(true)));
     }
     if (request.getOnlyCreates() && request.getNumber() == 0) {
-      return replyWith(create(request, objectExists.getAsBoolean(), type));
+      return replyWith(create(request, live, type));
     }
     boolean isOwn = head().getNumber() == request.getNumber() && head().getId() == request.getId();
     if (request.getOnlyCreates()
         && (!isOwn || head().getStage() == Stage.UPLOADING)
-        && objectExists.getAsBoolean()) {
+        && live.exists(turn)) {
       if (isOwn) {
         discardUpload();
       }
@@ -133,7 +129,32 @@ record RestoreRows(Turn turn) {
         && head.getPieces() == request.getPieces()) {
       store(request, head.toBuilder(), nowMillis);
     }
-    return request.getNumber() == 0 ? reportOf(head(), tenancy) : replyWith(head().toBuilder());
+    RestoreHead.Builder answer = head().toBuilder();
+    if (!isOnlySwept(head(), live)) {
+      answer.clearSwept();
+    }
+    return request.getNumber() == 0 ? reportOf(answer.build(), tenancy) : replyWith(answer);
+  }
+
+  /** Every new state passes here once it is whole. A copy and an import lack the sweep's alarm. */
+  private void resumeSweep(RestoreHead.Builder head, long id, LiveObject live) {
+    if (Sweeps.resume(turn)) {
+      head.getSweptBuilder().setId(id).setSequence(live.sequence() + 1);
+    }
+  }
+
+  /** For a sweep's turn, so that an import that is run again still knows its own state. */
+  void noteSweep(LiveObject live) {
+    Optional<RestoreHead> head = parse(RestoreHead.parser(), turn.get(StateKeys.RESTORE_HEAD));
+    if (head.isPresent() && isOnlySwept(head.get(), live)) {
+      RestoreHead.Builder next = head.get().toBuilder();
+      next.getSweptBuilder().setSequence(live.sequence() + 1);
+      put(next);
+    }
+  }
+
+  private static boolean isOnlySwept(RestoreHead head, LiveObject live) {
+    return head.hasSwept() && head.getSwept().getSequence() == live.sequence();
   }
 
   private boolean wasErasedHere() {
@@ -178,10 +199,10 @@ record RestoreRows(Turn turn) {
   }
 
   /** A restore in one commit. It needs no number, since a repeat is known by the rows. */
-  private RestoreHead.Builder create(RestoreRequest request, boolean exists, ObjectType type) {
+  private RestoreHead.Builder create(RestoreRequest request, LiveObject live, ObjectType type) {
     Map<ByteString, ByteString> rows = new HashMap<>();
     request.getPiece().getRowsList().forEach(row -> rows.put(row.getKey(), row.getValue()));
-    if (exists) {
+    if (live.exists(turn)) {
       var stored =
           turn.range(ByteString.EMPTY, StateKeys.LASTING, rows.size() + 1, /* downwards= */ false);
       boolean isSame =
@@ -192,8 +213,9 @@ record RestoreRows(Turn turn) {
     // The deletion drops an instance that has seen the empty state, and has sockets reload.
     RestoreHead.Builder head = withErasuresOf(request, head().toBuilder());
     deleteState(type, request.getLastEvent(), head);
-    put(head);
     request.getPiece().getRowsList().forEach(row -> turn.put(row.getKey(), row.getValue()));
+    resumeSweep(head, request.getId(), live);
+    put(head);
     return RestoreHead.newBuilder();
   }
 
@@ -284,7 +306,7 @@ record RestoreRows(Turn turn) {
   }
 
   /** Takes the next step of a restore that is decided. */
-  void copyOn(ObjectType type) {
+  void copyOn(ObjectType type, LiveObject live) {
     RestoreHead.Builder head = head().toBuilder().setStage(Stage.COPYING);
     int index = head.getCopied();
     RestorePiece piece =
@@ -302,6 +324,9 @@ record RestoreRows(Turn turn) {
     boolean isLast = head.getCopied() >= head.getPieces();
     if (isLast && head.hasDropsAlarmsDueAtMillis()) {
       dropAlarmsDueAt(head.getDropsAlarmsDueAtMillis());
+    }
+    if (isLast) {
+      resumeSweep(head, head.getId(), live);
     }
     put(isLast ? head.setStage(Stage.DONE) : head);
   }

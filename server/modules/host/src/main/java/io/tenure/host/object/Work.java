@@ -373,7 +373,7 @@ public sealed interface Work {
               request.call.getArguments(),
               activation.tenancy,
               context.loop().wallMillis(),
-              () -> activation.live().exists(turn),
+              activation.live(),
               request.type());
       activation.live().isBeingRestored = rows.isDecided();
       return Start.answer(reply);
@@ -409,6 +409,7 @@ public sealed interface Work {
       }
       alarm.removeIn(turn);
       if (isSweep()) {
+        new RestoreRows(turn).noteSweep(activation.live());
         return Start.RUN_CODE;
       }
       Start start =
@@ -428,11 +429,15 @@ public sealed interface Work {
           new Sweeps.Moment(
               activation.wallMillis(),
               activation.live().lastDeletedEvent(),
-              activation.tenancy.shared.context().layout().map().getFormat() >= Formats.SIXTH);
+              hasSixthFormat(activation));
       return () -> Sweeps.run(turn, moment);
     }
 
-    boolean isSweep() {
+    private static boolean hasSixthFormat(Activation activation) {
+      return activation.tenancy.shared.context().layout().map().getFormat() >= Formats.SIXTH;
+    }
+
+    private boolean isSweep() {
       return alarm.name().equals(AlarmTable.SWEEP);
     }
 
@@ -440,6 +445,9 @@ public sealed interface Work {
     public void record(
         Request request, Activation activation, Turn turn, Outcome outcome, Reply.Builder reply) {
       HostContext shared = activation.tenancy.shared;
+      if (outcome.isAttempt() && isSweep() && hasSixthFormat(activation)) {
+        turn.markAsSweep();
+      }
       if (!outcome.isAttempt()) {
         alarm.holdBackIn(turn);
       } else if (outcome instanceof Outcome.Unavailable(_, boolean hasCalledOut, _)

@@ -68,6 +68,7 @@ final class RareTurnParts {
   /** See {@link Changes#erasingBytes}. */
   long erasingBytes;
 
+  boolean isSweep;
   long wantedRoomBytes;
   boolean lackedRoom;
   Load missing;
@@ -79,7 +80,7 @@ final class RareTurnParts {
   }
 
   boolean needCommit() {
-    return erases() || dropsEvents || strikes != null;
+    return erases() || dropsEvents || strikes != null || isSweep;
   }
 
   RareParts.Builder addTo(RareParts.Builder parts) {
@@ -90,7 +91,8 @@ final class RareTurnParts {
     parts
         .setSkipsEventsThrough(skipsEventsThrough)
         .setDropsEvents(dropsEvents)
-        .setErasures(erasures);
+        .setErasures(erasures)
+        .setIsSweep(isSweep);
     return strikes == null ? parts : parts.setStrikes(strikes);
   }
 }

@@ -679,6 +679,15 @@ public final class Turn implements TurnState {
     rare().erasingBytes += bytes;
   }
 
+  /** Its commit will say that it only erases deleted data. */
+  public void markAsSweep() {
+    rare().isSweep = true;
+  }
+
+  public boolean isSweep() {
+    return rare.isSweep;
+  }
+
   public void setStrikes(Strikes changed) {
     rare().strikes = changed;
   }

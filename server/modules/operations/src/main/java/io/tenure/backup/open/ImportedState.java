@@ -93,7 +93,7 @@ final class ImportedState {
       entry.allowOnly("alarms");
       addAlarms(JsonMapper.shared().readTree(entry.json().get("alarms")));
     } else if (entry.has("database")) {
-      entry.allowOnly("database", "migrations", "stored");
+      entry.allowOnly("database", "migrations", "erasing", "stored");
       addDatabase(entry);
     } else {
       require(entry.has("row"), "an entry needs 'cell', 'map', 'log', 'alarms' or 'database'");
@@ -202,13 +202,15 @@ final class ImportedState {
     require(
         entry.has("stored"),
         "a database needs the 'stored' record of its migrations, which an export writes");
+    String erasing = entry.json().getOrDefault("erasing", "false");
+    require(erasing.matches("true|false"), "'erasing' must be true or false");
     hasDatabase = true;
     String name = entry.text("database");
     ByteString notes = entry.bytes("stored");
     try {
       Path file = folder.resolve(name).toRealPath();
       require(file.startsWith(folder.toRealPath()), "it lies outside the import's folder");
-      SqliteFile.read(file, notes, this::put);
+      SqliteFile.read(file, notes, Boolean.parseBoolean(erasing), this::put);
     } catch (IllegalArgumentException | FileSystemException e) {
       String why = e instanceof NoSuchFileException ? "there is no such file" : e.getMessage();
       throw new IllegalArgumentException(

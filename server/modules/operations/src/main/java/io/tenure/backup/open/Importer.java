@@ -187,6 +187,7 @@ final class Importer {
   private static RestoreRequest.Builder requestFor(Line line) {
     return RestoreRequest.newBuilder()
         .setFormat(Formats.NEWEST)
+        .setId(line.hash())
         .setOnlyCreates(true)
         .setLastEvent(line.lastEvent())
         .setErasures(line.erasures())
@@ -262,12 +263,16 @@ final class Importer {
     RestoreClient target = cluster.forObject(line.object());
     long number = StateUpload.awaitEndOfCopying(target).getNumber() + 1;
     return new StateUpload(target, line.pieces())
-        .tryToRun(requestFor(line).setNumber(number).setId(line.hash()), () -> {});
+        .tryToRun(requestFor(line).setNumber(number), () -> {});
   }
 
   /** Rows that differ may still be the same state, so this reads the whole object. */
   private boolean hasStateOf(Line line) throws BackupException, IOException, InterruptedException {
     RestoreClient target = cluster.forObject(line.object());
+    RestoreHead head = StateUpload.awaitEndOfCopying(target);
+    if (head.hasSwept() && head.getSwept().getId() == line.hash()) {
+      return true;
+    }
     return StateDigest.of(line.pieces()::forEachRow, scratch)
         .equals(StateDigest.of(visitor -> forEachRowOf(target, visitor), scratch));
   }

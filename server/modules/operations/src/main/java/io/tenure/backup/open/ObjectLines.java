@@ -129,6 +129,7 @@ final class ObjectLines implements AutoCloseable {
       if (database != null) {
         StringBuilder entry = Entries.member("database", databaseFile, new StringBuilder("{"));
         entry.append(",\"migrations\":").append(database.migrations()).append(',');
+        entry.append(database.isErasing() ? "\"erasing\":true," : "");
         write(Entries.stored(database.finish(), entry).append('}').toString());
       }
       if (hasBegun) {

@@ -23,6 +23,9 @@ final class Database {
   /** Stands for contents that are not stored, and so equals no other stamp. */
   static final long NO_STAMP = 0;
 
+  /** Without its {@link DeletedWords}. */
+  static final int HEAD_BYTES = Long.BYTES + Integer.BYTES + 1;
+
   private static final int MOST_UNSAVED_PAGES = 8192;
   private static final int PAGES_PER_STAGE = 512;
 
@@ -48,7 +51,7 @@ final class Database {
   /** Mostly null. */
   private DeletedWords words;
 
-  private boolean hasOtherWords;
+  private boolean mayNeedAlarm;
 
   /** Both are set for a migration that may stage its pages. See {@link PageRows}. */
   private ByteString attempt;
@@ -105,7 +108,7 @@ final class Database {
 
   /** The next change stores that, and sets the sweep's alarm if it needs one. */
   void setWords(DeletedWords next) {
-    hasOtherWords |= !next.equals(words);
+    mayNeedAlarm |= !next.equals(words);
     words = next;
   }
 
@@ -115,6 +118,8 @@ final class Database {
     // A new database's migrations have only the code's own data.
     boolean mayHaveWords =
         isStored() ? mayHaveDeleted || words == null : mayHaveDeleted && !isMigration;
+    // A host of an earlier release may have used the alarm up.
+    mayNeedAlarm |= mayHaveWords;
     setWords(mayHaveWords ? known.afterDeletion(clock.millis(), pages) : known);
   }
 
@@ -257,7 +262,7 @@ final class Database {
     BitSet unerased = rows.finishChanges(freed, PagesToSweep.mostBytesFor(pages));
     if (hasChanged) {
       leaveToSweep(unerased, unused);
-      if (hasOtherWords) {
+      if (mayNeedAlarm) {
         setAlarmForWords();
       }
       saveHead();
@@ -299,12 +304,17 @@ final class Database {
 
   private void saveHead() {
     stamp = newStamp();
-    ByteBuffer head = ByteBuffer.allocate(Long.BYTES + Integer.BYTES + 1 + DeletedWords.BYTES);
+    state.put(SqlKeys.HEAD, headOf(stamp, pages, erasure, words));
+  }
+
+  /** The words may be null. */
+  static ByteString headOf(long stamp, int pages, Erasure erasure, DeletedWords words) {
+    ByteBuffer head = ByteBuffer.allocate(HEAD_BYTES + DeletedWords.BYTES);
     head.putLong(stamp).putInt(pages).put((byte) Erasure.BY_CODE.indexOf(erasure));
     if (words != null) {
       words.writeTo(head);
     }
-    state.put(SqlKeys.HEAD, ByteString.copyFrom(head.flip()));
+    return ByteString.copyFrom(head.flip());
   }
 
   private boolean hasWrittenOrStaged(int page) {

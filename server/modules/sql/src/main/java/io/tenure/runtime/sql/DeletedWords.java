@@ -1,5 +1,6 @@
 package io.tenure.runtime.sql;
 
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 
@@ -14,6 +15,7 @@ import java.time.Duration;
 record DeletedWords(long dueMillis, boolean isMerging) {
   static final int BYTES = Long.BYTES + 1;
   static final DeletedWords NONE = new DeletedWords(0, /* isMerging= */ false);
+  static final DeletedWords OVERDUE = new DeletedWords(1, /* isMerging= */ false);
 
   // A pass writes every index anew, so a larger database waits longer for one.
   private static final long LEAST_WAIT_MILLIS = Duration.ofSeconds(5).toMillis();
@@ -23,6 +25,12 @@ record DeletedWords(long dueMillis, boolean isMerging) {
   /** Null if there are no bytes left. */
   static DeletedWords readFrom(ByteBuffer head) {
     return head.hasRemaining() ? new DeletedWords(head.getLong(), head.get() != 0) : null;
+  }
+
+  /** Takes any bytes as a database's head. */
+  static boolean needSweepBy(ByteString head) {
+    return head.size() >= Database.HEAD_BYTES + BYTES
+        && readFrom(head.substring(Database.HEAD_BYTES).asReadOnlyByteBuffer()).needsSweep();
   }
 
   void writeTo(ByteBuffer head) {

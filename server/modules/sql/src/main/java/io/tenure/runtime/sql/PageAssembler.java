@@ -16,6 +16,7 @@ final class PageAssembler {
   private final byte[] content = new byte[PageDiff.PAGE_BYTES];
   private Schema schema = Schema.NONE;
   private int pages;
+  private boolean needsSweep;
 
   /** The page whose rows are being added, or 0. */
   private int page;
@@ -28,12 +29,15 @@ final class PageAssembler {
   void add(ByteString key, ByteString value) throws IOException {
     if (key.equals(SqlKeys.HEAD)) {
       pages = value.asReadOnlyByteBuffer().slice().getInt(Long.BYTES);
+      needsSweep |= DeletedWords.needSweepBy(value);
       return;
     } else if (key.equals(SqlKeys.SCHEMA)) {
       schema = Schema.decode(value);
       return;
     }
     int itsPage = key.asReadOnlyByteBuffer().slice().getInt(1);
+    // The rows of PagesToSweep lie in the place of page 0.
+    needsSweep |= itsPage == 0;
     if (itsPage != page) {
       endPage();
       page = itsPage;
@@ -50,6 +54,10 @@ final class PageAssembler {
       sink.writeAt((page - 1L) * PageDiff.PAGE_BYTES, content);
     }
     Arrays.fill(content, (byte) 0);
+  }
+
+  boolean needsSweep() {
+    return needsSweep;
   }
 
   long fileBytes() {

@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.alarms.AlarmTable;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -29,11 +31,18 @@ record PagesToSweep(ByteString key, BitSet offsets) {
 
   /** Stores the pages under a stamp that is used only once. */
   static void add(BitSet pages, long stamp, TurnState state) {
+    rowsOf(pages, stamp).forEach(row -> row.writeTo(state));
+  }
+
+  static List<PagesToSweep> rowsOf(BitSet pages, long stamp) {
+    List<PagesToSweep> rows = new ArrayList<>();
     for (int first = pages.nextSetBit(0); first >= 0; ) {
-      new PagesToSweep(SqlKeys.sweepRow(first, stamp), pages.get(first, first + PAGES_PER_ROW))
-          .writeTo(state);
+      rows.add(
+          new PagesToSweep(
+              SqlKeys.sweepRow(first, stamp), pages.get(first, first + PAGES_PER_ROW)));
       first = pages.nextSetBit(first + PAGES_PER_ROW);
     }
+    return rows;
   }
 
   /** The alarm commits with the pages, so the sweep outlasts any failure of their host. */
@@ -62,7 +71,11 @@ record PagesToSweep(ByteString key, BitSet offsets) {
     if (isEmpty()) {
       state.delete(key);
     } else {
-      state.put(key, ByteString.copyFrom(offsets.toByteArray()));
+      state.put(key, value());
     }
+  }
+
+  ByteString value() {
+    return ByteString.copyFrom(offsets.toByteArray());
   }
 }

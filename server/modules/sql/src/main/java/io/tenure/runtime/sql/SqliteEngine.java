@@ -23,6 +23,13 @@ public final class SqliteEngine implements SqlEngine {
   }
 
   @Override
+  public boolean needsSweep(TurnState state) {
+    ByteString head = state.get(SqlKeys.HEAD);
+    return head != null
+        && (DeletedWords.needSweepBy(head) || PagesToSweep.firstIn(state).isPresent());
+  }
+
+  @Override
   public String describe(ByteString key, ByteString value) {
     return SqlKeys.describe(key, value);
   }

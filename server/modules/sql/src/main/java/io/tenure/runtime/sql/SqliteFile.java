@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -80,6 +81,11 @@ public final class SqliteFile implements AutoCloseable {
     return assembler.schema().version();
   }
 
+  /** Whether it has deleted data that was still to be erased. */
+  public boolean isErasing() {
+    return assembler.needsSweep();
+  }
+
   @Override
   public void close() throws IOException {
     file.close();
@@ -89,9 +95,11 @@ public final class SqliteFile implements AutoCloseable {
    * Gives the rows of a file, which may have been edited since it was written.
    *
    * @param notes the result of {@link #finish}
+   * @param isErasing whether the rows are to say that all pages and indexes need a sweep
    * @throws IllegalArgumentException with the reason, if an object could not use the file
    */
-  public static void read(Path path, ByteString notes, RowSink rows) throws IOException {
+  public static void read(Path path, ByteString notes, boolean isErasing, RowSink rows)
+      throws IOException {
     long bytes = Files.size(path);
     require(bytes > 0 && bytes % PageDiff.PAGE_BYTES == 0, "its size is no multiple of 4 KiB");
     int pages = Math.toIntExact(bytes / PageDiff.PAGE_BYTES);
@@ -99,14 +107,25 @@ public final class SqliteFile implements AutoCloseable {
     Schema schema = schemaIn(notes);
     // Databases with one fingerprint share connections, so an edited one needs its own.
     boolean isEdited = !notes.startsWith(hash);
+    long stamp = hash.asReadOnlyByteBuffer().getLong() | 1;
     // Without a word on erasure, the first write has all pages swept.
-    ByteBuffer head = ByteBuffer.allocate(Long.BYTES + Integer.BYTES);
-    head.putLong(hash.asReadOnlyByteBuffer().getLong() | 1).putInt(pages);
+    ByteBuffer head = ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(stamp).putInt(pages);
     Map<ByteString, ByteString> firstRows = new LinkedHashMap<>();
     firstRows.put(SqlKeys.SCHEMA, (isEdited ? schema.withFingerprint(hash) : schema).encode());
     firstRows.put(SqlKeys.HEAD, ByteString.copyFrom(head.flip()));
+    if (isErasing) {
+      firstRows.put(
+          SqlKeys.HEAD, Database.headOf(stamp, pages, Erasure.UNDER_WAY, DeletedWords.OVERDUE));
+    }
     for (Map.Entry<ByteString, ByteString> row : firstRows.entrySet()) {
       rows.add(row.getKey(), row.getValue());
+    }
+    if (isErasing) {
+      var all = new BitSet();
+      all.set(1, pages + 1);
+      for (PagesToSweep row : PagesToSweep.rowsOf(all, stamp)) {
+        rows.add(row.key(), row.value());
+      }
     }
     try (var in = new RandomAccessFile(path.toFile(), "r")) {
       var diff = new PageDiff();
