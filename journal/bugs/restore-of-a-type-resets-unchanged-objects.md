@@ -14,11 +14,7 @@ It compared sequence numbers, which also rise when a commit stores only the resu
 
 Where the numbers differ, `Present` compares the digests of both states, and the numbers of their events.
 
-A Yjs room erases deleted text some seconds after it has gone quiet, which changes its rows. A restore to a moment within those seconds still set it back. Every edit has an event, so a document's rows are now left out of the digests if the object has had no event and no restore since.
-
-## What is left
-
-A database that has only been swept since the moment, as for FTS5's deleted words, counts as changed. It is set back to the same rows.
+A restore to a moment just before a sweep still set a Yjs room or a database back, [until sweeps were marked](restore-of-a-type-mistakes-sweeps.md).
 
 ## Cost
 

@@ -115,25 +115,6 @@ class DivergedCopyTest {
     }
   }
 
-  @Test
-  @Order(5)
-  void aRoomHasHadAsManyEditsInBoth_aRestoreOfItsTypeTakesTheOthersText() {
-    var room = new Name("yjs", "plan");
-    // The author 1 puts one letter into the text "t".
-    String wanted = "AQEBAAQBAXQBYQA=";
-    edit(room, wanted, live);
-    edit(room, "AQEBAAQBAXQBYgA=", copy);
-    String at = "--at=" + Instant.now();
-
-    assertThat(tenure.succeed("restore", archive, at, "--type=yjs", "--forget-keys", urlOf(copy)))
-        .contains("Restored yjs/plan");
-  }
-
-  private static void edit(Name room, String update, Cluster cluster) {
-    String arguments = "{\"update\": \"" + update + "\"}";
-    cluster.edge("a").insist(room.post("edit", arguments).withKey(Keys.timed())).value();
-  }
-
   private static String unpack(Path file) {
     try (var in = new GZIPInputStream(Files.newInputStream(file))) {
       return new String(in.readAllBytes(), ISO_8859_1);

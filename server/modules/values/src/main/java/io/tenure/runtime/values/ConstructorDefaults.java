@@ -81,7 +81,7 @@ final class ConstructorDefaults implements Defaults.Implied {
     Field field = struct.members[member].field;
     return plain != null
         && others.stream()
-            .filter(each -> each.members().contains(-1))
+            .filter(each -> !each.members().equals(List.of(ORIGINAL)))
             .anyMatch(each -> !Assignments.areAlike(field, plain, each.constructor()));
   }
 
