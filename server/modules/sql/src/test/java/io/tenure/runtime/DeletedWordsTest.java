@@ -10,6 +10,7 @@ import io.tenure.runtime.sql.Sweep;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,7 +21,26 @@ class DeletedWordsTest {
   private static final ByteString HEAD = ByteString.copyFrom(new byte[] {0x05});
   private static final String CHECK = "INSERT INTO t (t) VALUES ('integrity-check')";
 
+  /** The state of one turn of the sweep. */
+  private static final class Draft extends MemoryState {
+    int readPages;
+    Consumer<TurnState> demandedUpkeep;
+
+    Draft(MemoryState stored) {
+      entries.putAll(stored.entries);
+      beforeGroupRead = () -> readPages++;
+    }
+
+    @Override
+    public Error demandUpkeep(Consumer<TurnState> work) {
+      demandedUpkeep = work;
+      return new NotLoaded();
+    }
+  }
+
   private final SqlDesk desk = new SqlDesk();
+  private int mostReadsInATurn;
+  private int upkeeps;
 
   @ParameterizedTest
   @CsvSource(
@@ -145,6 +165,33 @@ class DeletedWordsTest {
         .containsExactly(9L);
   }
 
+  /** FTS5 itself would merge any of these in one statement, since it writes so few leaves. */
+  @ParameterizedTest
+  @CsvSource({"8000, 50, false", "8000, 8000, true"})
+  void nearlyAllRowsAreDeleted_noTurnReadsMuch_andOnlyTheLeastStepRunsAsUpkeep(
+      int rows, int oneIn, boolean needsUpkeep) {
+    desk.execute("CREATE VIRTUAL TABLE t USING fts5(a)");
+    desk.execute("INSERT INTO t (t, rank) VALUES ('automerge', 0), ('crisismerge', 1000)");
+    for (int from = 0; from < rows; from += 2000) {
+      desk.execute(
+          "WITH RECURSIVE n(i) AS (SELECT ? UNION ALL SELECT i + 1 FROM n LIMIT 2000)"
+              + " INSERT INTO t (rowid, a) SELECT i, 'all ' || hex(randomblob(250)) FROM n",
+          from);
+    }
+    desk.execute("INSERT INTO t (rowid, a) VALUES (-1, 'secret')");
+    for (int end = 2000; end <= rows; end += 2000) {
+      desk.execute("DELETE FROM t WHERE rowid < ? AND rowid % ? != 0", end, oneIn);
+    }
+
+    sweep();
+
+    assertThat(mostReadsInATurn).isLessThan(1500);
+    assertThat(upkeeps > 0).isEqualTo(needsUpkeep);
+    assertThat(isStored("secret")).isFalse();
+    assertThat(desk.query(Long.class, "SELECT rowid FROM t('all')")).hasSize(rows / oneIn);
+    desk.execute(CHECK);
+  }
+
   /** An index stores only what a word does not share with the one before. */
   private static String wordOf(long row) {
     return "w" + row + "x" + row + "x";
@@ -160,9 +207,18 @@ class DeletedWordsTest {
   private boolean sweepOnce() {
     Optional<AlarmTable.Entry> alarm = alarm();
     if (alarm.isPresent()) {
-      AlarmTable.readFrom(desk.object.state).without(AlarmTable.SWEEP).writeTo(desk.object.state);
-      assertThat(Sweep.run(desk.object.state, alarm.get().nextMillis()))
-          .isInstanceOf(Outcome.Returned.class);
+      var draft = new Draft(desk.object.state);
+      AlarmTable.readFrom(draft).without(AlarmTable.SWEEP).writeTo(draft);
+      Outcome outcome = Sweep.run(draft, alarm.get().nextMillis());
+      mostReadsInATurn = Math.max(mostReadsInATurn, draft.readPages);
+      if (draft.demandedUpkeep != null) {
+        upkeeps++;
+        draft.demandedUpkeep.accept(desk.object.state);
+      } else {
+        assertThat(outcome).isInstanceOf(Outcome.Returned.class);
+        desk.object.state.entries.clear();
+        desk.object.state.entries.putAll(draft.entries);
+      }
     }
     return alarm.isPresent();
   }

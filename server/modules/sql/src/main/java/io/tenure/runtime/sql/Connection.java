@@ -268,7 +268,7 @@ final class Connection {
     Supplier<SqlResult> work =
         () -> {
           beginWriting(/* mayWrite= */ true);
-          isMerging.set(searches.merge(handle, beginsPass));
+          isMerging.set(searches.merge(handle, beginsPass, database::readPages));
           return null;
         };
     var _ = visitFor("", work);

@@ -37,6 +37,11 @@ final class Database {
   /** Counting on from a random start is cheap, and as unlikely to repeat as a random number. */
   private static final AtomicLong LAST_STAMP = new AtomicLong(new SecureRandom().nextLong() | 1);
 
+  /** See {@link #limitReads}. */
+  static final class TooManyReads extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   private final TurnState state;
   private final InstantSource clock;
   private final PageRows rows;
@@ -60,6 +65,8 @@ final class Database {
   private boolean hasStaged;
   private final BitSet staged = new BitSet(0);
   private boolean hasErasedOverflow;
+  private int readPages;
+  private int mostReadPages = Integer.MAX_VALUE;
 
   /** Null until the first page has been read or written. */
   private byte[] header;
@@ -132,11 +139,23 @@ final class Database {
     byte[] written = unsaved.isEmpty() ? null : unsaved.get(page);
     if (written != null) {
       return written;
+    } else if (++readPages > mostReadPages) {
+      throw new TooManyReads();
     }
     byte[] stored =
         page <= storedPages || hasStaged ? rows.read(page, schema) : new byte[PAGE_BYTES];
     noteHeader(page, stored);
     return stored;
+  }
+
+  /** How often a stored page has been read. */
+  int readPages() {
+    return readPages;
+  }
+
+  /** Beyond this count, a read throws. Nothing else can end a statement that runs in a module. */
+  void limitReads(int count) {
+    mostReadPages = count;
   }
 
   /** The start of the first page, which every save needs. */

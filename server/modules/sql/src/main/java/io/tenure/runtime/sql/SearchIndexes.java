@@ -5,6 +5,7 @@ import static io.tenure.runtime.sql.VirtualTables.quoted;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntSupplier;
 
 /**
  * Erases the words of deleted rows from the FTS5 indexes of one connection's database.
@@ -16,6 +17,7 @@ import java.util.Set;
 final class SearchIndexes {
   private static final int DELETE = 9;
   private static final int LEAVES_PER_TURN = 128;
+  private static final int USUAL_READS_PER_TURN = 256;
   private static final long USUAL_USERMERGE = 4;
 
   private final VirtualTables.Query sql;
@@ -68,7 +70,7 @@ final class SearchIndexes {
    * One turn's share of a pass, which returns whether more remains. No statement of the connection
    * may have used an index, since FTS5 would remember its structure.
    */
-  boolean merge(long handle, boolean beginsPass) {
+  boolean merge(long handle, boolean beginsPass, IntSupplier readPages) {
     boolean isMerging = false;
     int leaves = Math.ceilDiv(LEAVES_PER_TURN, Math.max(1, tables.size()));
     for (String table : tables) {
@@ -80,18 +82,28 @@ final class SearchIndexes {
       } else if (!structure.isMerging()) {
         continue;
       }
-      mergeSome(table, leaves);
+      mergeSome(table, leaves, readPages);
       isMerging |= structureOf(table).isMerging();
     }
     return isMerging;
   }
 
-  /** With a higher {@code usermerge}, FTS5 would leave a level with few segments alone. */
-  private void mergeSome(String table, long leaves) {
+  /**
+   * FTS5 counts only the leaves that it writes, and reads any number of deleted words for each. So
+   * this begins with the least step, and goes on only while few pages have been read.
+   */
+  private void mergeSome(String table, long leaves, IntSupplier readPages) {
     String select = "SELECT v FROM %s WHERE k = 'usermerge'".formatted(quoted(table + "_config"));
     Object chosen = sql.run(select).stream().map(row -> row[0]).findAny().orElse(USUAL_USERMERGE);
+    // With a higher one, FTS5 would leave a level with few segments alone.
     command(table, "usermerge", 2L);
-    command(table, "merge", leaves);
+    long step = 1;
+    do {
+      command(table, "merge", step);
+      step *= 2;
+    } while (step < leaves
+        && readPages.getAsInt() < USUAL_READS_PER_TURN
+        && structureOf(table).isMerging());
     command(table, "usermerge", chosen);
   }
 

@@ -17,9 +17,14 @@ import java.util.Optional;
  * turns of an alarm, so the object's calls come between them. It needs none of the object's code,
  * and changes no byte that means anything. Once no page is left, it merges the {@link
  * SearchIndexes} if they have deleted words.
+ *
+ * <p>FTS5 cannot pause among deleted words. Where an index has hardly any others, its least step is
+ * too long for a turn, and runs as upkeep.
  */
 public final class Sweep {
   private static final int MOST_PAGES_PER_TURN = 256;
+
+  private static final int MOST_READS_TO_MERGE = 1024;
 
   /** Each page may take a round trip to a distant store. */
   private static final long LONGEST_TURN_NANOS = Duration.ofMillis(100).toNanos();
@@ -43,7 +48,7 @@ public final class Sweep {
       if (first.isPresent()) {
         new Sweep(database, state).visit(first.get(), state);
       } else {
-        mergeIndexesIfDue(database, clock);
+        mergeIndexesIfDue(database, state, clock);
       }
       database.setAlarmForWords();
       Optional<PagesToSweep> left = PagesToSweep.firstIn(state);
@@ -55,19 +60,40 @@ public final class Sweep {
     }
   }
 
-  private static void mergeIndexesIfDue(Database database, InstantSource clock) {
+  private static void mergeIndexesIfDue(Database database, TurnState state, InstantSource clock) {
     DeletedWords words = database.words();
     if (words == null
         || !words.needsSweep()
         || words.sweepMillis(clock.millis()) > clock.millis()) {
       return;
     }
+    try {
+      mergeIndexes(database, clock, /* isUpkeep= */ false);
+    } catch (Database.TooManyReads _) {
+      throw state.demandUpkeep(own -> mergeAsUpkeep(own, clock));
+    }
+  }
+
+  private static void mergeAsUpkeep(TurnState state, InstantSource clock) {
+    var database = new Database(state, clock);
+    try {
+      mergeIndexes(database, clock, /* isUpkeep= */ true);
+    } catch (SqlException e) {
+      throw new Violation(e.getMessage(), e);
+    }
+    database.saveSweep(/* isFinished= */ false);
+  }
+
+  private static void mergeIndexes(Database database, InstantSource clock, boolean isUpkeep) {
+    DeletedWords words = database.words();
     SqliteLibrary.require();
-    var connection = new Connection(/* isForMigration= */ false);
+    var connection = new Connection(/* isForMigration= */ isUpkeep);
+    database.limitReads(isUpkeep ? Integer.MAX_VALUE : MOST_READS_TO_MERGE);
     connection.attach(database, clock);
     try {
       boolean isMerging = connection.mergeIndexes(/* beginsPass= */ !words.isMerging());
       database.setWords(new DeletedWords(words.isMerging() ? words.dueMillis() : 0, isMerging));
+      database.limitReads(Integer.MAX_VALUE);
       database.save();
     } finally {
       connection.close();
