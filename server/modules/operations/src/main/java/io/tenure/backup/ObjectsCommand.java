@@ -162,10 +162,10 @@ final class ObjectsCommand {
       var runs = new RestoreRuns(states.manifest().id(), type != null ? Set.of(type) : objects);
       if (type != null) {
         objects.addAll(present.changedSince(moment, states, wanted, runs));
-        objects.removeIf(moment::isErased);
+        objects.removeAll(Set.copyOf(erasedAmongObjects(moment, states)));
         archive.noteOnPlacesNotGiven().ifPresent(System.out::println);
       }
-      List<String> erased = objects.stream().filter(moment::isErased).toList();
+      List<String> erased = erasedAmongObjects(moment, states);
       if (!erased.isEmpty()) {
         throw new BackupException(
             "%s has been erased since then, so nothing was changed"
@@ -207,6 +207,16 @@ final class ObjectsCommand {
     }
   }
 
+  private List<String> erasedAmongObjects(Moment moment, StateTable states) throws IOException {
+    List<String> erased = new ArrayList<>();
+    for (String object : objects) {
+      if (moment.isErased(object, states.object(object).lease().getErasures())) {
+        erased.add(object);
+      }
+    }
+    return erased;
+  }
+
   /**
    * A restore must also work during an upgrade, and if the history of the code's shard has a gap.
    */
@@ -217,7 +227,7 @@ final class ObjectsCommand {
     }
     PastShapes shapes;
     try {
-      shapes = new PastShapes(past.withRegistry(), edges);
+      shapes = PastShapes.of(past.withRegistry(), edges);
     } catch (BackupException e) {
       System.out.printf("The values' shapes are not compared with the code: %s.%n", e.getMessage());
       return;

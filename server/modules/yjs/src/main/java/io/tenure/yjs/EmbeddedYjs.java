@@ -19,7 +19,7 @@ import java.util.SequencedSet;
  * code can read and edit it. See {@link EmbeddedDocument}.
  */
 final class EmbeddedYjs extends Yjs {
-  static final String FIELD_PREFIX = "(yjs)";
+  static final String FIELD_PREFIX = EMBEDDED_FIELDS;
 
   private static final byte[] EMPTY_STATE = {0};
 

@@ -57,6 +57,9 @@ public sealed class Yjs extends DurableObject permits EmbeddedYjs, SweptYjs {
 
   public static final String TYPE = "yjs";
 
+  /** The names of a document's fields begin so within an object of another type. */
+  public static final String EMBEDDED_FIELDS = "(yjs)";
+
   /** The code of a refusal that will not be repeated if the client connects again. */
   public static final String START_AGAIN = "start_again";
 

@@ -264,10 +264,15 @@ public final class Moment {
     }
   }
 
-  /** Whether the object has been erased since. The moment has nothing of its erased life. */
-  public boolean isErased(String object) {
+  /**
+   * Whether the object has been erased since. The moment has nothing of its erased life.
+   *
+   * @param erasures how many it had had by then. A later purge may be for one of those
+   */
+  public boolean isErased(String object, long erasures) {
     return parts.stream()
-        .anyMatch(it -> it instanceof Present part && part.removals().erased().containsKey(object));
+        .map(it -> it instanceof Present part ? part.removals().erased().get(object) : null)
+        .anyMatch(it -> it != null && (!it.isCounted() || it.count() > erasures));
   }
 
   /** Most shards have none of a few objects, and then need no table. */

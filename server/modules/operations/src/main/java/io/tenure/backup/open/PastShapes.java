@@ -1,5 +1,7 @@
 package io.tenure.backup.open;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.tenure.admin.RestoreClient;
 import io.tenure.backup.BackupException;
 import io.tenure.backup.StateTable;
@@ -12,28 +14,40 @@ import io.tenure.runtime.shapes.TypeFields;
 import io.tenure.runtime.shapes.Written;
 import io.tenure.wire.Entry;
 import io.tenure.wire.ObjectNames;
+import io.tenure.yjs.Yjs;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Holds the running code to the shapes that a backup has recorded, as a deploy would. They differ
  * from the cluster's own if a deploy has since forgotten one, or if the backup is another's.
  */
 public final class PastShapes {
-  /** The pattern is that of the field's real names. */
-  private record Doubt(Objection objection, Pattern names) {}
+  /** A field that the running code may misread or overlook. It may have several real names. */
+  private record Doubt(Objection objection, Predicate<String> isName) {}
 
   private final List<Doubt> doubts = new ArrayList<>();
 
-  /** The table must have the registry. */
-  public PastShapes(StateTable past, RestoreClient cluster)
+  /** The table must have the registry. It throws if nothing can be compared. */
+  public static PastShapes of(StateTable past, RestoreClient cluster)
       throws BackupException, IOException, InterruptedException {
-    ShapeHistory history = RecordedTypes.historyIn(past);
-    TargetTypes.runningIn(cluster).forEach(type -> compare(history, type));
+    return new PastShapes(RecordedTypes.historyIn(past), TargetTypes.runningIn(cluster));
+  }
+
+  PastShapes(ShapeHistory history, List<TypeFields> running) throws BackupException {
+    if (history.entries().isEmpty()
+        && running.stream().anyMatch(it -> !it.type().equals(Yjs.TYPE) && !it.fields().isEmpty())) {
+      throw new BackupException(
+          "no record of them is here. A jurisdiction's place has none, so give that with --place-of");
+    }
+    running.forEach(type -> compare(history, type));
   }
 
   private void compare(ShapeHistory history, TypeFields type) {
@@ -50,36 +64,58 @@ public final class PastShapes {
                         Collections.max(it.shapes().keySet()),
                         it.shapes()))
             .toList();
-    // A field that is gone is not misread.
-    for (Objection objection : history.objectionsTo(places, List.of(type.type()))) {
-      type.fields().stream()
-          .filter(it -> it.name().equals(objection.earlier().name()))
-          .forEach(it -> doubts.add(new Doubt(objection, Pattern.compile(it.pattern()))));
+    Set<String> recorded =
+        history.entries().stream()
+            .filter(it -> it.type().equals(type.type()) && it.kind().isField())
+            .map(Written::name)
+            .collect(toSet());
+    Predicate<String> isDeclared = isNameAmong(type.fields());
+    // Java records a computed name as one sample gave it, so any unknown name may be that field's.
+    Predicate<String> mayBeComputed =
+        it ->
+            type.language() == Place.Language.JAVA
+                && !it.startsWith(Yjs.EMBEDDED_FIELDS)
+                && !recorded.contains(it)
+                && !isDeclared.test(it);
+    for (Objection objection :
+        history.objectionsTo(places, type.hasHiddenFields() ? List.of(type.type()) : List.of())) {
+      String name = objection.earlier().name();
+      List<TypeFields.Field> declared =
+          type.fields().stream().filter(it -> it.name().equals(name)).toList();
+      doubts.add(
+          new Doubt(
+              objection,
+              declared.isEmpty()
+                  ? isDeclared.negate().and(name::equals)
+                  : isNameAmong(declared).or(mayBeComputed)));
     }
+  }
+
+  private static Predicate<String> isNameAmong(List<TypeFields.Field> fields) {
+    List<Pattern> patterns = fields.stream().map(it -> Pattern.compile(it.pattern())).toList();
+    return name -> patterns.stream().anyMatch(it -> it.matcher(name).matches());
   }
 
   /** Throws if the object has a value that may be of a shape which the code would misread. */
   public void requireReadable(String object, StateTable states)
       throws BackupException, IOException {
-    List<Doubt> own =
-        doubts.stream()
-            .filter(it -> it.objection().earlier().type().equals(ObjectNames.typeOf(object)))
-            .toList();
-    if (own.isEmpty()) {
-      return;
+    if (doubtsAbout(object).findAny().isPresent()) {
+      states.object(object).forEachRow(row -> requireReadable(object, row));
     }
-    states
-        .object(object)
-        .forEachRow(
-            row -> {
-              for (Doubt doubt : own) {
-                if (mayHave(row, doubt)) {
-                  throw new BackupException(
-                      "the deployed code may misread what %s had then, so nothing was changed. %s If it has no value of that shape, give --forget-shapes"
-                          .formatted(object.replaceAll("\\p{Cc}", "?"), doubt.objection().text()));
-                }
-              }
-            });
+  }
+
+  void requireReadable(String object, Entry row) throws BackupException {
+    Optional<Doubt> doubt = doubtsAbout(object).filter(it -> mayHave(row, it)).findFirst();
+    if (doubt.isPresent()) {
+      throw new BackupException(
+          "the deployed code may misread what %s had then, so nothing was changed. %s If it has no value of that shape, give --forget-shapes"
+              .formatted(object.replaceAll("\\p{Cc}", "?"), doubt.get().objection().text()));
+    }
+  }
+
+  private Stream<Doubt> doubtsAbout(String object) {
+    String type = ObjectNames.typeOf(object);
+    return doubts.stream().filter(it -> it.objection().earlier().type().equals(type));
   }
 
   private static boolean mayHave(Entry row, Doubt doubt) {
@@ -92,7 +128,7 @@ public final class PastShapes {
         };
     Written earlier = doubt.objection().earlier();
     return field != null
-        && doubt.names().matcher(field).matches()
+        && doubt.isName().test(field)
         && ShownValue.of(row.getValue(), () -> Optional.of(earlier.language()))
             .map(it -> it.version().orElseThrow() == earlier.version())
             .orElse(true);

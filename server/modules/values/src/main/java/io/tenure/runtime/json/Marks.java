@@ -23,6 +23,9 @@ import java.util.function.Consumer;
  * This writes such marks and turns them into plain JSON. See typescript/src/values/encode.ts.
  */
 final class Marks {
+  /** The kind of {@link Unshown} for a Map's key that is shown as text which holds its JSON. */
+  static final String KEY = "key";
+
   static final Tree UNDEFINED = of("undefined", new Text("undefined"));
 
   /** The host's maps and logs take no null. */
@@ -175,9 +178,16 @@ final class Marks {
         found.accept(
             new Unshown(
                 kind.equals("Buffer") || kind.equals("Uint8Array") ? "bytes" : kind, place));
+        if (kind.equals("Map") && partsOf(content).stream().anyMatch(Marks::hasKeyThatIsNoText)) {
+          found.accept(new Unshown(KEY, place));
+        }
         findUnshown(content, place, found);
       }
     }
+  }
+
+  private static boolean hasKeyThatIsNoText(Tree pair) {
+    return !(plain(as(Items.class, pair).all().getFirst()) instanceof Text);
   }
 
   private static void findAmongMembers(Map<String, Tree> members, Consumer<Unshown> found) {

@@ -294,10 +294,25 @@ final class ScriptPlacing {
 
   /** A key that cannot be a string holds its JSON. */
   private Placed asKey(String name, int position) throws Misfit {
+    Placed text;
     try {
-      return placePart(name, new Text(name), position);
+      text = placePart(name, new Text(name), position);
     } catch (Misfit e) {
       return placePart(name, Tree.parse(JsonText.compact(name).orElseThrow(() -> e)), position);
+    }
+    var part = new Unshown(Marks.KEY, member);
+    if (notes.has(part) && mayBeAnother(name, position, text)) {
+      throw new Misfit("", part.objection());
+    }
+    return text;
+  }
+
+  private boolean mayBeAnother(String key, int position, Placed asText) {
+    Optional<Tree> json = JsonText.compact(key).map(Tree::parse);
+    try {
+      return json.isPresent() && !place(json.get(), position).stored().equals(asText.stored());
+    } catch (Misfit _) {
+      return false;
     }
   }
 

@@ -51,7 +51,7 @@ public record Place(
      */
     PACKAGE;
 
-    boolean isField() {
+    public boolean isField() {
       return this == CELL || this == MAP || this == LOG;
     }
   }

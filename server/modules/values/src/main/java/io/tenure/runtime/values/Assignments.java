@@ -228,13 +228,20 @@ final class Assignments {
     return classes
         .dropWhile(it -> isOwners && !is(it, owner))
         .filter(it -> !ClassFiles.isOfJdk(it))
-        .<Executable>flatMap(
-            it ->
-                Stream.concat(
-                    Stream.of(it.getDeclaredConstructors()), Stream.of(it.getDeclaredMethods())))
+        .flatMap(Assignments::codeOf)
         .filter(it -> name.equals(it instanceof Method ? it.getName() : "<init>"))
         .filter(it -> descriptor.equals(descriptorOf(it)))
         .findFirst();
+  }
+
+  private static Stream<Executable> codeOf(Class<?> owner) {
+    try {
+      return Stream.concat(
+          Stream.of(owner.getDeclaredConstructors()), Stream.of(owner.getDeclaredMethods()));
+    } catch (LinkageError _) {
+      // A helper may mention an optional library that the application lacks.
+      return Stream.empty();
+    }
   }
 
   private static String descriptorOf(Executable code) {

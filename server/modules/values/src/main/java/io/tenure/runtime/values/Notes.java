@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * What the writer of a stored value knew about some of its parts, and a reader cannot work out.
@@ -41,13 +42,19 @@ final class Notes {
 
   /** Reads from the end of a value to the end of the bytes. */
   static Notes read(ByteSource in) {
-    var notes = new Notes();
-    for (int count = in.isAtEnd() ? 0 : in.readCount(); count > 0; count--) {
-      notes.addSingleton(in.readCount(), in.readText());
-    }
+    Notes notes = readNames(in);
     for (int offset = 0; !in.isAtEnd(); ) {
       offset += in.readCount();
       notes.unset.set(offset);
+    }
+    return notes;
+  }
+
+  /** The same without the unset members. */
+  static Notes readNames(ByteSource in) {
+    var notes = new Notes();
+    for (int count = in.isAtEnd() ? 0 : in.readCount(); count > 0; count--) {
+      notes.addSingleton(in.readCount(), in.readText());
     }
     return notes;
   }
@@ -108,6 +115,11 @@ final class Notes {
   /** Null if the part at this offset was no singleton. */
   String singletonAt(int offset) {
     return singletons.get(offset);
+  }
+
+  /** Those of the singletons, and of the numbers that have a meaning. */
+  Stream<Integer> offsetsOfNames() {
+    return singletons.keySet().stream();
   }
 
   boolean isEmpty() {

@@ -190,11 +190,14 @@ public final class ShownJson {
             notes.addMeaning(out.size(), struct.members[index].meaning);
           }
           try {
-            if (index >= 0 && struct.members[index].isLock && value.equals(new Members(Map.of()))) {
+            if (index < 0) {
+              // The reader skips it, and asks only whether it is null.
+              out.writeByte(value.equals(Tree.NULL) ? Tag.NULL : Tag.TRUE);
+            } else if (struct.members[index].isLock && value.equals(new Members(Map.of()))) {
               out.writeByte(Tag.STRUCT);
               out.writeUnsigned(0);
             } else {
-              write(value, index < 0 ? declared.any() : declared.members(struct)[index]);
+              write(value, declared.members(struct)[index]);
             }
           } catch (UnfitValue e) {
             throw e.within(struct.type, name);

@@ -1,5 +1,6 @@
 package io.tenure.runtime.values;
 
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -14,11 +15,13 @@ public record Unshown(String kind, String place) {
 
   public static final String ELEMENT = "[]";
 
-  /** No declared type says what these three kinds were. */
+  /** No declared type says what these kinds were. */
   static final String SHARED = "sharing";
 
   static final String ORDER = "ordering";
   static final String SUBTYPE = "subtype";
+  static final String CONSTANT = "constant";
+  static final String NULL_KEY = "null key";
 
   private static final String BETWEEN = " at ";
 
@@ -31,7 +34,7 @@ public record Unshown(String kind, String place) {
   }
 
   public boolean isBeyondAnyType() {
-    return kind.equals(SHARED) || kind.equals(ORDER) || kind.equals(SUBTYPE);
+    return List.of(SHARED, ORDER, SUBTYPE, CONSTANT, NULL_KEY).contains(kind);
   }
 
   /** Continues a sentence about the value or a part of it. */

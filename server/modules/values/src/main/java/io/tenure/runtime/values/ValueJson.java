@@ -8,8 +8,10 @@ import java.math.BigInteger;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalAmount;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -36,6 +38,9 @@ public final class ValueJson {
   private final Set<Unshown> unshown = new LinkedHashSet<>();
   private String place = Unshown.WHOLE;
   private int depth;
+
+  /** The place of each record or instance of a class, by its offset. */
+  private final Map<Integer, String> structs = new HashMap<>();
 
   /** Whether the present part only stands for a converted value. */
   private boolean isSimplified;
@@ -75,9 +80,11 @@ public final class ValueJson {
       var json = new ValueJson(stored.toByteArray());
       json.in.readFixed(2);
       json.addValue();
-      return json.in.hasOverrun()
-          ? Optional.empty()
-          : Optional.of(new Shown(json.text.toString(), true, json.unshown));
+      if (json.in.hasOverrun()) {
+        return Optional.empty();
+      }
+      json.noteConstants();
+      return Optional.of(new Shown(json.text.toString(), true, json.unshown));
     } catch (RuntimeException _) {
       // Whoever has a host's key can store anything.
       return Optional.empty();
@@ -91,7 +98,10 @@ public final class ValueJson {
     int tag = in.readByte() & ~Tag.REFERENCED;
     switch (tag) {
       case Tag.NULL -> text.append("null");
-      case Tag.STRUCT -> addEach("{", "}", this::addMember);
+      case Tag.STRUCT -> {
+        structs.put(in.position() - 1, place);
+        addEach("{", "}", this::addMember);
+      }
       case Tag.ARRAY -> {
         note("array");
         addElements("[", "]", this::addValue);
@@ -121,6 +131,14 @@ public final class ValueJson {
       }
     }
     depth--;
+  }
+
+  /** Only the notes after the value say that a part was a particular instance. */
+  private void noteConstants() {
+    Notes.readNames(in)
+        .offsetsOfNames()
+        .filter(structs::containsKey)
+        .forEach(it -> unshown.add(new Unshown(Unshown.CONSTANT, structs.get(it))));
   }
 
   private void note(String kind) {
@@ -163,6 +181,7 @@ public final class ValueJson {
       addValue();
       return;
     }
+    structs.put(in.position(), place);
     in.readByte();
     JsonText.quote(name, text.append("{\"@type\":"));
     for (int members = in.readCount(); members > 0; members--) {
@@ -184,7 +203,8 @@ public final class ValueJson {
       ValueSkipper.skip(in);
     }
     if (container.holdsPairs) {
-      addElements("{", "}", this::addPair);
+      String placeOfMap = place;
+      addElements("{", "}", () -> addPair(placeOfMap));
     } else if (container == Container.OPTIONAL || container == Container.ATOMIC_REFERENCE) {
       in.readCount();
       at(place + Unshown.ELEMENT, this::addValue);
@@ -194,12 +214,15 @@ public final class ValueJson {
   }
 
   /** A key that is no string becomes one, which holds its JSON. */
-  private void addPair() {
+  private void addPair(String placeOfMap) {
     int start = text.length();
     addValue();
-    if (text.charAt(start) != '"') {
-      note("key");
-      String key = text.substring(start);
+    String key = text.substring(start);
+    if (key.equals('"' + ShownJson.TYPE + '"')) {
+      // Where no type declares a map, this key would name a class.
+      at(placeOfMap, () -> note("key"));
+    } else if (key.charAt(0) != '"') {
+      note(key.equals("null") ? Unshown.NULL_KEY : "key");
       text.setLength(start);
       JsonText.quote(key, text);
     }

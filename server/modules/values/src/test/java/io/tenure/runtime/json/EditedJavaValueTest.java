@@ -31,6 +31,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Date;
 import java.util.EnumSet;
@@ -139,6 +140,25 @@ class EditedJavaValueTest {
 
   record Sorted(String owner, SortedSet<String> tags) {}
 
+  static final class Quota {
+    static final Quota UNLIMITED = new Quota(0);
+    final int most;
+
+    Quota(int most) {
+      this.most = most;
+    }
+  }
+
+  record Limited(String owner, List<Quota> quotas) {}
+
+  record Document(String owner, Map<String, Object> members) {}
+
+  record Named(String owner) {}
+
+  record Painted(String owner, Set<Colour> colours, Optional<String> title) {}
+
+  record Visitor(String owner, int visits) {}
+
   static Stream<Object> certain() {
     var annotated = new Annotated();
     annotated.balance = 70;
@@ -150,6 +170,8 @@ class EditedJavaValueTest {
     ZonedDateTime zoned = time.atZone(ZoneId.of("Europe/Paris"));
     return Stream.of(
         annotated,
+        new Limited("ann", List.of(new Quota(0))),
+        new Document("ann", Map.of("@type", "Person")),
         new Numbers(
             "ann",
             (byte) 1,
@@ -215,6 +237,9 @@ class EditedJavaValueTest {
                 Optional.empty())
             .map(it -> new Loose("ann", 1, it)),
         Stream.of(
+            new Limited("ann", List.of(Quota.UNLIMITED)),
+            new Document("ann", Map.of("author", Map.of("@type", "Person"))),
+            new Document("ann", Collections.singletonMap(null, "text")),
             new Tags("ann", shared, shared),
             new Tags("ann", Set.of("a"), List.of()),
             new Sorted("ann", new TreeSet<>(Comparator.<String>reverseOrder()))));
@@ -246,6 +271,32 @@ class EditedJavaValueTest {
   @MethodSource("uncertain")
   void neitherJsonNorTheTypeSaysWhatAPartWas_itIsRefused(Object value) {
     assertThatThrownBy(() -> edit(value, "ann", "bob")).hasMessageContaining("remove that note");
+  }
+
+  @Test
+  void membersAreRemovedAfterTheImport_theRestIsRead_andTheirLossIsNoticed() {
+    var figures = new Others("ann", null, null, null, null, null, null, new Circle(2));
+    List<String> dropped = new ArrayList<>();
+
+    assertThat(codecOf(new Named("")).decodeKnownMembers(edit(figures, "ann", "bob"), dropped::add))
+        .isEqualTo(new Named("bob"));
+    assertThat(dropped).singleElement().asString().endsWith(".g");
+  }
+
+  @Test
+  void aMemberThatIsZeroIsRemovedAfterTheImport_nothingCountsAsLost_expectedToFail() {
+    ByteString edited = edit(new Visitor("ann", 0), "ann", "bob");
+    assertThatThrownBy(() -> codecOf(new Named("")).decode(edited), "today's wrong outcome")
+        .isInstanceOf(UnfitValue.class);
+  }
+
+  @Test
+  @SuppressWarnings("NullOptional")
+  void aSetIsAnEnumSet_andAnOptionalIsNull_theyStaySo_expectedToFail() {
+    var value = new Painted("ann", EnumSet.of(Colour.RED), null);
+    var edited = (Painted) codecOf(value).decode(edit(value, "ann", "bob"));
+    assertThat(edited.colours()).as("today's wrong outcome").isNotInstanceOf(EnumSet.class);
+    assertThat(edited.title()).as("today's wrong outcome").isEmpty();
   }
 
   @Test

@@ -102,6 +102,27 @@ class ImportedFieldTest {
   }
 
   @Test
+  void aMapHasANumberForAKey_itIsRefusedIfThatMayBeTextToo() {
+    String stored = "{\"$\":\"Map\",\"v\":[[7,\"ann\"]]}";
+    String named = stored.replace("7", "\"7\"");
+    ImportedField either = mapWithKeys(new Shape.Union(List.of(2, 3)));
+
+    assertThatThrownBy(() -> edit(either, stored)).hasMessageContaining("key at value");
+    assertThat(edit(either, named)).isEqualTo(named.replace("ann", "bob"));
+    assertThat(edit(mapWithKeys(new Shape.Scalar("number")), stored))
+        .isEqualTo(stored.replace("ann", "bob"));
+  }
+
+  private static ImportedField mapWithKeys(Shape keys) {
+    return script(
+        List.of(
+            new Shape.Container("Map", List.of(1, 2)),
+            keys,
+            new Shape.Scalar("string"),
+            new Shape.Scalar("number")));
+  }
+
+  @Test
   void aValueWithBytesIsEdited_theyKeepTheirClass_orItIsRefused() {
     String buffer = "{\"$\":\"Buffer\",\"v\":\"aGk=\"}";
     String array = buffer.replace("Buffer", "Uint8Array");

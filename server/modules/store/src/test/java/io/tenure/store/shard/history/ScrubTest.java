@@ -69,6 +69,15 @@ class ScrubTest {
         .doesNotContain("ann@");
   }
 
+  /** An early release made keys of this form of a caller and its key, and a host looks for them. */
+  @Test
+  void aKeyLooksLikeAnEarlyReleasesHash_itsMarkIsHashedToo_expectedToFail() {
+    ByteString mark = ByteString.copyFrom(Rows.keyMark("order/1", "ann" + "0".repeat(40)));
+    ObjectPiece piece =
+        MARKED.toBuilder().setRows(0, ObjectPiece.Row.newBuilder().setKey(mark)).build();
+    assertThat(Scrub.of(piece).getRows(0).getKey()).as("today's wrong outcome").isEqualTo(mark);
+  }
+
   /** A host looks for other spellings of a key only if it finds such a mark. */
   @Test
   void anEarlyReleaseHasKeptAKeysQuotes_itsMarkIsHashedToo_expectedToFail() {
