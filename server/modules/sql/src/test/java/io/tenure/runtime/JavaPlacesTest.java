@@ -208,8 +208,9 @@ class JavaPlacesTest {
         Account(String plan) { %s }
         void rename(String to) { id = to; }
         void setLimit(int to) { limit = to; }
-        """;
-    assertThatAddingIsRefused(added.formatted(body), isRefused);
+        """
+            .formatted(body);
+    assertThatAddingIsRefused(added, isRefused);
   }
 
   @ParameterizedTest
@@ -251,8 +252,9 @@ class JavaPlacesTest {
         void reset() { limit = 10; }
         static class Plans { static void apply(Account to, String plan) { to.limit = 99; } }
         void setLimit(int to) { limit = to; }
-        """;
-    assertThatAddingIsRefused(added.formatted(parameter, body), isRefused);
+        """
+            .formatted(parameter, body);
+    assertThatAddingIsRefused(added, isRefused);
   }
 
   @ParameterizedTest
@@ -273,8 +275,9 @@ class JavaPlacesTest {
         final java.util.List<String> limits = new java.util.ArrayList<>();
         Account() {}
         Account(String plan) { %s }
-        """;
-    assertThatAddingIsRefused(added.formatted(body), isRefused);
+        """
+            .formatted(body);
+    assertThatAddingIsRefused(added, isRefused);
   }
 
   private void assertThatAddingIsRefused(String added, boolean isRefused) throws IOException {

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,14 @@ class DivergedCopyTest {
   @AutoClose private final Cluster copy = Clusters.start("diverged-copy", "--await-restore");
   private final Path archive = live.folder().resolve("archive");
   private final Name secret = new Name("counter", "secret");
+  private final Name reused = new Name("counter", "reused");
+
+  @BeforeAll
+  void eraseANameAndUseItAfresh() {
+    addTo(reused, live);
+    eraseReusedName(live);
+    addTo(reused, live);
+  }
 
   @Test
   @Order(1)
@@ -113,6 +122,53 @@ class DivergedCopyTest {
             .anyMatch(it -> it.contains("counter/eu/one"));
       }
     }
+  }
+
+  @Test
+  @Order(5)
+  void anErasureIsRepeatedInTheCopy_theNamesLaterLifeCanStillBeSetBack() {
+    addTo(reused, copy);
+    String at = "--at=" + Instant.now();
+    addTo(reused, copy);
+    eraseReusedName(copy);
+
+    Path own = copy.folder().resolve("archive");
+    tenure.succeed("restore", own, at, "--object=counter/reused", urlOf(copy));
+    assertThat(totalOf(reused, copy.edge("a"))).isEqualTo(2);
+  }
+
+  @Test
+  @Order(6)
+  void aRoomHasHadAsManyEditsInBoth_aRestoreOfItsTypeTakesTheOthersText() throws IOException {
+    var room = new Name("yjs", "plan");
+    // The author 1 puts one letter into the text "t".
+    edit(room, "AQEBAAQBAXQBYQA=", live);
+    edit(room, "AQEBAAQBAXQBYgA=", copy);
+    String at = "--at=" + Instant.now();
+    Path both = Files.createDirectory(work.resolve("both"));
+    linkHistory(copy, both);
+    String origin = "--of-cluster=" + linkHistory(live, both);
+
+    assertThat(
+            tenure.succeed("restore", both, at, origin, "--type=yjs", "--forget-keys", urlOf(copy)))
+        .contains("Restored yjs/plan");
+  }
+
+  /** Returns the cluster's id. */
+  private static Path linkHistory(Cluster cluster, Path place) throws IOException {
+    try (Stream<Path> folders = Files.list(cluster.folder().resolve("archive"))) {
+      Path history = folders.filter(Files::isDirectory).findFirst().orElseThrow();
+      return Files.createSymbolicLink(place.resolve(history.getFileName()), history).getFileName();
+    }
+  }
+
+  private static void edit(Name room, String update, Cluster cluster) {
+    String arguments = "{\"update\": \"" + update + "\"}";
+    cluster.edge("a").insist(room.post("edit", arguments).withKey(Keys.timed())).value();
+  }
+
+  private void eraseReusedName(Cluster cluster) {
+    tenure.succeed("erase", "counter/reused", "--id=once", "--url=" + cluster.edge("a").url());
   }
 
   private static String unpack(Path file) {

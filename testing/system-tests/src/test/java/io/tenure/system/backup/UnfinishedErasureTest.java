@@ -95,9 +95,10 @@ class UnfinishedErasureTest {
     databases.forEach(it -> awaitEndOfSweep(copyOf(it)));
     awaitErasureOfText(copyOf(room));
     assertThat(tenure.succeed("import", copies, urlOf(cluster))).doesNotContain("-copy");
-    databases.forEach(it -> awaitErasureOfWord(copyOf(it)));
     run(copyOf(large), "DELETE FROM papers");
-    assertThat(tenure.fail("import", copies, urlOf(cluster))).contains(pathOf(copyOf(large)));
+    assertThat(tenure.fail("import", copies, urlOf(cluster)))
+        .contains(pathOf(copyOf(large)), "2 were there already");
+    databases.forEach(it -> awaitErasureOfWord(copyOf(it)));
   }
 
   private static String lineOfCopy(Name original, List<String> lines) {
