@@ -115,6 +115,18 @@ class DeletedWordsTest {
     assertThat(isStored("secret")).isFalse();
   }
 
+  @Test
+  void aPassIsDueAndItsAlarmIsGone_theNextDeletionSetsItAgain() {
+    desk.execute("CREATE VIRTUAL TABLE t USING fts5(a); INSERT INTO t VALUES ('secret')");
+    desk.execute("INSERT INTO t (rowid, a) VALUES (2, 'first'); DELETE FROM t WHERE rowid = 2");
+    desk.object.state.entries.remove(AlarmTable.KEY);
+
+    desk.execute("DELETE FROM t");
+    sweep();
+
+    assertThat(isStored("secret")).isFalse();
+  }
+
   /** SQLite 3.40 cannot read an index that has had its own command for this so often. */
   @Test
   void thereAreOverAThousandPasses_theIndexStaysSound() {
