@@ -7,7 +7,7 @@ check(async () => {
   await mustRun('deploy', await jar('Member.java', text => text.replace(/\/\*visits\*\/.*?\/\*\*\//g, '')), at(a));
   await mustRun('deploy', await jar('Member.java'), at(a));
   await must(write(a, 'member/old/join', { name: 'typo' }));
-  if ((await copy(a, 'member/old', 'member/new', !control)).status) return 'the import is refused';
+  if ((await copy(a, 'member/old', 'member/new', !control, 'constant at quota')).status) return 'the import is refused';
   await mustRun('deploy', '--rollback', at(a));
   await must(write(a, 'member/old/join', { name: 'Ann' }));
   const after = await write(a, 'member/new/join', { name: 'Ann' });

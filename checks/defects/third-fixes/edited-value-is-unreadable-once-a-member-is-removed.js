@@ -6,7 +6,7 @@ check(async () => {
   const { a } = await start();
   await mustRun('deploy', await jar('Member.java'), at(a));
   await must(write(a, 'member/old/join', { name: 'typo' }));
-  if ((await copy(a, 'member/old', 'member/new', !control)).status) return 'the import is refused';
+  if ((await copy(a, 'member/old', 'member/new', !control, 'constant at quota')).status) return 'the import is refused';
   const name = await must(read(a, 'member/new/owner'));
   await mustRun('deploy', await jar('Member.java', text => text.replace(/\/\*payment\*\/.*?\/\*\*\//g, '')), at(a));
   await must(read(a, 'member/old/owner'));

@@ -28,11 +28,12 @@ const start = options => common.Cluster.start(common.THREE_NODES,
   { flags: [...history.FLAGS, `--archive=${history.ARCHIVE}`, '--accept-unsigned-deploys'], heap: '512m', ...options });
 
 /** Exports the object, changes "typo" to "mended" and removes `stored` if it `edits`, and imports it under another name. */
-async function copy(node, from, to, edits) {
+async function copy(node, from, to, edits, removedNote) {
   await common.sleep(5000);
   const { folder } = await history.exportOf(history.ARCHIVE);
   let line = fs.readFileSync(`${folder}/objects.jsonl`, 'utf8').split('\n').find(it => it.includes(`"${from}"`)).replace(from, to);
   if (edits) line = line.replace('"typo"', '"mended"').replace(/,"stored":"[^"]*"/g, '');
+  if (removedNote) line = line.replace(`,"${removedNote}"`, '');
   common.say(line.slice(line.indexOf('"entries"')));
   fs.writeFileSync(`${folder}/line.jsonl`, `${line}\n`);
   return history.tenure('import', `${folder}/line.jsonl`, history.at(node));
