@@ -23,6 +23,9 @@ final class Database {
   /** Stands for contents that are not stored, and so equals no other stamp. */
   static final long NO_STAMP = 0;
 
+  /** Without its {@link DeletedWords}. */
+  static final int HEAD_BYTES = Long.BYTES + Integer.BYTES + 1;
+
   private static final int MOST_UNSAVED_PAGES = 8192;
   private static final int PAGES_PER_STAGE = 512;
 
@@ -33,6 +36,11 @@ final class Database {
 
   /** Counting on from a random start is cheap, and as unlikely to repeat as a random number. */
   private static final AtomicLong LAST_STAMP = new AtomicLong(new SecureRandom().nextLong() | 1);
+
+  /** See {@link #limitReads}. */
+  static final class TooManyReads extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
 
   private final TurnState state;
   private final InstantSource clock;
@@ -48,7 +56,7 @@ final class Database {
   /** Mostly null. */
   private DeletedWords words;
 
-  private boolean hasOtherWords;
+  private boolean mayNeedAlarm;
 
   /** Both are set for a migration that may stage its pages. See {@link PageRows}. */
   private ByteString attempt;
@@ -57,6 +65,8 @@ final class Database {
   private boolean hasStaged;
   private final BitSet staged = new BitSet(0);
   private boolean hasErasedOverflow;
+  private int readPages;
+  private int mostReadPages = Integer.MAX_VALUE;
 
   /** Null until the first page has been read or written. */
   private byte[] header;
@@ -105,7 +115,7 @@ final class Database {
 
   /** The next change stores that, and sets the sweep's alarm if it needs one. */
   void setWords(DeletedWords next) {
-    hasOtherWords |= !next.equals(words);
+    mayNeedAlarm |= !next.equals(words);
     words = next;
   }
 
@@ -115,6 +125,8 @@ final class Database {
     // A new database's migrations have only the code's own data.
     boolean mayHaveWords =
         isStored() ? mayHaveDeleted || words == null : mayHaveDeleted && !isMigration;
+    // A host of an earlier release may have used the alarm up.
+    mayNeedAlarm |= mayHaveWords;
     setWords(mayHaveWords ? known.afterDeletion(clock.millis(), pages) : known);
   }
 
@@ -127,11 +139,23 @@ final class Database {
     byte[] written = unsaved.isEmpty() ? null : unsaved.get(page);
     if (written != null) {
       return written;
+    } else if (++readPages > mostReadPages) {
+      throw new TooManyReads();
     }
     byte[] stored =
         page <= storedPages || hasStaged ? rows.read(page, schema) : new byte[PAGE_BYTES];
     noteHeader(page, stored);
     return stored;
+  }
+
+  /** How often a stored page has been read. */
+  int readPages() {
+    return readPages;
+  }
+
+  /** Beyond this count, a read throws. Nothing else can end a statement that runs in a module. */
+  void limitReads(int count) {
+    mostReadPages = count;
   }
 
   /** The start of the first page, which every save needs. */
@@ -257,7 +281,7 @@ final class Database {
     BitSet unerased = rows.finishChanges(freed, PagesToSweep.mostBytesFor(pages));
     if (hasChanged) {
       leaveToSweep(unerased, unused);
-      if (hasOtherWords) {
+      if (mayNeedAlarm) {
         setAlarmForWords();
       }
       saveHead();
@@ -299,12 +323,17 @@ final class Database {
 
   private void saveHead() {
     stamp = newStamp();
-    ByteBuffer head = ByteBuffer.allocate(Long.BYTES + Integer.BYTES + 1 + DeletedWords.BYTES);
+    state.put(SqlKeys.HEAD, headOf(stamp, pages, erasure, words));
+  }
+
+  /** The words may be null. */
+  static ByteString headOf(long stamp, int pages, Erasure erasure, DeletedWords words) {
+    ByteBuffer head = ByteBuffer.allocate(HEAD_BYTES + DeletedWords.BYTES);
     head.putLong(stamp).putInt(pages).put((byte) Erasure.BY_CODE.indexOf(erasure));
     if (words != null) {
       words.writeTo(head);
     }
-    state.put(SqlKeys.HEAD, ByteString.copyFrom(head.flip()));
+    return ByteString.copyFrom(head.flip());
   }
 
   private boolean hasWrittenOrStaged(int page) {
