@@ -26,7 +26,7 @@ Records, and Kotlin classes that are like records, cannot have had a parameter t
 - To run the other constructors with sample arguments would find the order at deploy. But it runs users' code with made-up values, and misses `admin = role.equals("admin")`.
 
 So the value always comes from that constructor, and other evidence can only refuse it: the signatures of builders, factories and constructors, a second new instance, and a run of each constructor that takes only stored members. The last depends on the value, so there a deploy passes and the reader refuses.
-The contract remains that this constructor gives the defaults. A nonzero initializer beside a constructor that overrides it from an argument of another name is believed by the readers, but [no longer by a deploy](bugs/overridden-initializer-is-believed.md).
+The contract remains that this constructor gives the defaults. A nonzero initializer beside a constructor that overrides it from an argument of another name is believed.
 
 The first version for JSON set every absent field after Jackson had made the value. That zeroed a field `mBalance`, which the first release had written as `balance`, and which a setter had just filled. Now only a constructor's made-up argument is replaced.
 

@@ -25,11 +25,13 @@ These give a wrong answer, or keep data that should be gone:
 | A kept instance's fields cannot be compared, and its handler answers a forgery with a status below 400. [The forgery uses up that key](kept-instances-and-keys.md) | Refuse with 400 or above | `KeptInstanceModelTest` |
 | A salvage [takes users' data for a record](bugs/search-takes-users-data-for-a-record.md) if the start of the last one is wiped out | Empty that disk | `RecordSearchTest` |
 | Work that 02eea3b8 left half done [can pay once more](named-calls.md), and [two kinds of first-format retry](old-keys.md) apply twice | Let such work finish before the upgrade | `NamingOldCallsTest`, `OldKeysTest` |
-| An added Java member [gets a wrong default](declared-defaults.md) if a constructor changes its contents, as by adding to a list | Write a migration | None |
+| An added Java member [gets a wrong default](bugs/overridden-initializer-is-believed.md) if a constructor overrides a nonzero initializer from an argument of another name, or fills it | Write a migration | `JavaPlacesTest` |
 | An edited Java value without notes is read by Jackson, which can drop ignored members, and a part whose type is not declared becomes what its JSON looks like | Keep the notes, or export again | `ImportedFieldTest` |
+| [Edited values lose some further parts](bugs/edited-values-lose-more-parts.md), such as the order of an `EnumSet` | Change such values by a method | `EditedJavaValueTest` |
+| [Some erasing counts as a change](bugs/long-merge-step-counts-as-a-change.md) for `restore --type` and a repeated import | Restore objects by name | `third-fixes/long-merge-step-counts-as-a-change` |
 | By reading, a kept instance's turn is saved without unawaited work if a module keeps Node's loop going by other means than `setInterval` | Await all work | None |
 | `erase --id` purges again if its edge died just after ordering the purge | Check an erasure before the name is used again | `RepeatedErasureTest` |
-| An erased object's key stays as text if an early release stored it in quotes or capitals, or, by reading, if the object moves during its purge | Keep personal data out of keys | `ScrubTest` shows the first |
+| An erased object's key stays as text [if it has 43 characters](bugs/erase-keeps-a-key-of-43-characters.md), if an early release stored it in quotes or capitals, or, by reading, if the object moves during its purge | Keep personal data out of keys | `ScrubTest` shows the first two |
 | `restore --object` compares no SQL migrations with the code, and no shapes during the upgrade. `dev` can misread what is first written during a deploy. Code that drops a migration and has exactly the former type passes for a rollback. Calls between objects have no recorded shape | Run `check-values` | None |
 | A majority of wrong clocks misdates the history | Keep clocks right | `HistoryClockTest` |
 | Stores that are killed leave their last 2 s out of the archive | Take a backup | `ArchiverTest` |
@@ -64,7 +66,7 @@ None of these loses a write or gives a wrong answer.
 | Tens of thousands of senders to one receiver hold up their hosts | Send to several | `limits/many-senders-to-one-receiver-hold-up-their-hosts` |
 | Reads get slower with each entry that a turn or a queue has removed | Take entries in pages | `limits/turn-that-takes-entries-one-by-one-is-quarantined`, `limits/queue-slows-with-every-entry-that-has-passed` |
 | Kept rooms end each other below their limits, and tldraw's rooms do not survive photos | Give hosts more heap | `connect/kept-rooms-end-each-other-below-their-limits`, `connect/tldraw-room-loops-on-a-pasted-photo`, `connect/tldraw-room-with-ten-photos-never-opens-again` |
-| A restarted host is swamped beside an idle standby | Restart a few nodes at a time | `waits/restarted-host-is-swamped-beside-an-idle-standby` |
+| At full size on overloaded machines, an object of a frozen region [took no write for 13.4 s](full-size-again.md#the-answers). A frozen host's objects came back more slowly than under 0.4.0 there, which may be a regression | Leave [room](../docs/sizing.md) | None. It was seen on 97 machines |
 | For a replica that is stuck on a running node, `--repair-after` starts afresh with each leading coordinator | Drain that node | None |
 | A region is lost at peak. Its last objects are back after 7 to 8 s, and [after more than 10 s](../BENCHMARKS.md#this-release) if the survivors' machine also loses a tenth of its cores | Leave [room](../docs/sizing.md) | None. `./tenure bench peak-region-loss` shows it |
 | Sites restart together on a machine that is short of cores. Calls through them [waited 10 to 12 s](gateways.md#a-testers-runs), probably since their code is still cold | Restart sites a few at a time | The check from outside, with `--layout gateways` |

@@ -5,7 +5,6 @@ import java.io.InputStream;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
-import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
@@ -15,7 +14,6 @@ import java.lang.classfile.constantpool.NameAndTypeEntry;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
-import java.lang.constant.ClassDesc;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
@@ -46,13 +44,6 @@ public final class ClassFiles {
   /** The instructions of a method or a constructor. Empty if its class has no file. */
   public static List<Instruction> instructionsOf(Executable executable) {
     return modelOf(executable).map(ClassFiles::instructionsOf).orElse(List.of());
-  }
-
-  /** The same with its labels and handlers. */
-  public static List<CodeElement> elementsOf(Executable executable) {
-    return modelOf(executable).flatMap(MethodModel::code).stream()
-        .flatMap(code -> code.elementStream())
-        .toList();
   }
 
   static List<Instruction> instructionsOf(MethodModel method) {
@@ -146,14 +137,6 @@ public final class ClassFiles {
         .map(each -> each.innerClass().asInternalName().replace('/', '.'))
         .filter(name -> name.startsWith(type.getName() + "$"))
         .flatMap(name -> load(name, type.getClassLoader()).stream());
-  }
-
-  /** Empty if the loader lacks it, or if it is an array's type. */
-  public static Optional<Class<?>> load(ClassDesc type, ClassLoader loader) {
-    String descriptor = type.descriptorString();
-    return type.isClassOrInterface()
-        ? load(descriptor.substring(1, descriptor.length() - 1).replace('/', '.'), loader)
-        : Optional.empty();
   }
 
   private static Optional<Class<?>> load(String name, ClassLoader loader) {

@@ -186,101 +186,10 @@ class JavaPlacesTest {
         .contains(tuple("onA", first), tuple("onB", second));
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          id = plan;                                   | false
-          this(); id = plan;                           | false
-          rename(plan);                                | false
-          id = plan; limit = plan.isEmpty() ? 99 : 10; | true
-          if (plan.isEmpty()) { limit = 99; }          | true
-          this(); limit = plan.length();               | true
-          setLimit(plan.length());                     | true
-          """)
-  void memberWithAnInitializerIsAdded_itIsRefusedIfAConstructorOverridesThat(
-      String body, boolean isRefused) throws IOException {
-    String added =
-        """
-        int limit = 10;
-        Account() {}
-        Account(String plan) { %s }
-        void rename(String to) { id = to; }
-        void setLimit(int to) { limit = to; }
-        """
-            .formatted(body);
-    assertThatAddingIsRefused(added, isRefused);
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          plan | rename(plan); limit = 10;                                         | false
-          plan | java.util.Objects.requireNonNull(plan); limit = 10;               | false
-          plan | if (plan.isEmpty()) { throw new Error(plan + 1L); } limit = 10;   | false
-          plan | id = plan.isEmpty() ? null : plan; reset();                       | false
-          plan | try { Long.parseLong(plan); } catch (Exception e) {} limit = 10;  | false
-          plan | for (long n : new long[] {1, 2}) { id += -n << 2 > 0.5; } reset(); | false
-          plan | switch (plan) { case "a" -> id = "b"; default -> {} } limit = 10; | false
-          plan | java.util.Optional.of(plan).ifPresent(this::rename); limit = 10;  | false
-          id   | this.id = id; limit = 10;                                         | false
-          id   | this.id = id; limit = id.length();                                | true
-          id   | rename(id); limit = this.id.length();                             | true
-          plan | reset(); java.util.Optional.of(plan).ifPresent(it -> limit = 99); | true
-          plan | java.util.Optional.ofNullable(plan).ifPresent(it -> limit = 10);  | true
-          plan | reset(); java.util.OptionalInt.of(1).ifPresent(this::setLimit);   | true
-          plan | if (plan != null) { reset(); }                                    | true
-          plan | if (plan == null) { return; } limit = 10;                         | true
-          plan | try { Long.parseLong(plan); limit = 10; } catch (Exception e) {}  | true
-          plan | reset(); for (char c : plan.toCharArray()) { limit++; }           | true
-          plan | int n = limit = plan.length();                                    | true
-          plan | reset(); Plans.apply(this, plan);                                 | true
-          plan | Plans.apply(this, plan); reset();                                 | false
-          plan | limit = 11;                                                       | true
-          """)
-  void constructorsSetAnAddedMember_itIsRefusedUnlessTheyDoSoAlike(
-      String parameter, String body, boolean isRefused) throws IOException {
-    String added =
-        """
-        int limit;
-        Account() { limit = 10; }
-        Account(String %s) { %s }
-        void rename(String to) { id = to; }
-        void reset() { limit = 10; }
-        static class Plans { static void apply(Account to, String plan) { to.limit = 99; } }
-        void setLimit(int to) { limit = to; }
-        """
-            .formatted(parameter, body);
-    assertThatAddingIsRefused(added, isRefused);
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          id = plan + limits.size();                  | false
-          if (limits.isEmpty()) { id = plan; }        | false
-          limits.add(plan);                           | true
-          if (plan != null) { limits.clear(); }       | true
-          java.util.Collections.addAll(limits, plan); | true
-          """)
-  void aListIsAdded_itIsRefusedIfAConstructorChangesItsContents(String body, boolean isRefused)
+  /** Expected to fail: see journal/bugs/overridden-initializer-is-believed.md. */
+  @Test
+  void aConstructorOverridesAnAddedMembersInitializer_theDeployIsRefused_expectedToFail()
       throws IOException {
-    String added =
-        """
-        final java.util.List<String> limits = new java.util.ArrayList<>();
-        Account() {}
-        Account(String plan) { %s }
-        """
-            .formatted(body);
-    assertThatAddingIsRefused(added, isRefused);
-  }
-
-  private void assertThatAddingIsRefused(String added, boolean isRefused) throws IOException {
     String source =
         """
         public static class Account {
@@ -291,11 +200,15 @@ class JavaPlacesTest {
           final Cell<Account> account = cell("account", Account.class);
         }
         """;
+    String added =
+        """
+        int limit = 10;
+        Account() {}
+        Account(String plan) { limit = plan.isEmpty() ? 99 : 10; }
+        """;
     var history = ShapeHistory.EMPTY.with(load(source.formatted("")).places());
 
-    assertThat(history.objectionsTo(load(source.formatted(added)).places()))
-        .hasSize(isRefused ? 1 : 0)
-        .allSatisfy(it -> assertThat(it.text()).contains("limit", "@WhenAbsent"));
+    assertThat(history.objectionsTo(load(source.formatted(added)).places())).isEmpty();
   }
 
   @ParameterizedTest

@@ -2,7 +2,6 @@ package io.tenure.runtime.values;
 
 import io.tenure.api.spi.ClassFiles;
 import java.lang.reflect.Constructor;
-import java.lang.reflect.Field;
 import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -74,15 +73,6 @@ final class ConstructorDefaults implements Defaults.Implied {
                         || (varies(member) && traits().varying().cardinality() > 1)
                     ? Optional.of("the constructor may make it of another member")
                     : Optional.empty());
-  }
-
-  @Override
-  public boolean mayBeOverridden(int member) {
-    Field field = struct.members[member].field;
-    return plain != null
-        && others.stream()
-            .filter(each -> !each.members().equals(List.of(ORIGINAL)))
-            .anyMatch(each -> !Assignments.areAlike(field, plain, each.constructor()));
   }
 
   private Optional<String> whyNoDefault(int member) {

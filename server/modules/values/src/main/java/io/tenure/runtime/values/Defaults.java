@@ -26,12 +26,6 @@ final class Defaults {
     /** Why this class gives the member no value. Empty if it does. */
     Optional<String> whyUnknown(int member);
 
-    /**
-     * Whether a deploy asks for a declaration all the same. The readers do not, since code that an
-     * earlier release has accepted relies on their answer.
-     */
-    boolean mayBeOverridden(int member);
-
     /** What the member is given whatever the others are, or else {@link Struct#ABSENT}. */
     Object certainValueOf(int member);
 
@@ -66,7 +60,7 @@ final class Defaults {
   }
 
   /**
-   * Whether a deploy may leave values that lack the member.
+   * Whether a value may lack the member.
    *
    * @throws UnfitValue if its declared default does not fit it
    */
@@ -75,7 +69,7 @@ final class Defaults {
       var _ = declaredValueOf(member, type);
       return true;
     }
-    return whyUnknown(member).isEmpty() && (implied == null || !implied.mayBeOverridden(member));
+    return whyUnknown(member).isEmpty();
   }
 
   private Optional<String> whyUnknown(int member) {

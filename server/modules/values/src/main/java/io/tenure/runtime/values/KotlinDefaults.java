@@ -55,11 +55,6 @@ final class KotlinDefaults implements Defaults.Implied {
   }
 
   @Override
-  public boolean mayBeOverridden(int member) {
-    return primary.parameterOf(member) < 0 && others.mayBeOverridden(member);
-  }
-
-  @Override
   public Object certainValueOf(int member) {
     int parameter = primary.parameterOf(member);
     if (parameter < 0) {
