@@ -196,6 +196,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Sockets behind proxies, and the client under bundlers](sockets-behind-proxies.md)
 - [Sockets through a failover](sockets-through-failover.md)
 - [Writing sorted runs straight into table files](sorted-runs.md)
+- [Speed beside 0.4.0, on one machine](speed-beside-0.4.0.md)
 - [Splitting and merging shards in rounds](splitting-in-rounds.md)
 - [A SQLite database for every object](sql.md)
 - [Stalls](stalls.md)

@@ -720,3 +720,10 @@ Each is one run of `--pin --cores 1 --rate 400 --warm 10 --faults rolling:210`, 
 | Before | 4.3 | 34 to 39 |
 | New hosts stand aside for their cold code, which [was removed](lateness.md#options). `stutter:7` followed, with 2.2 s | 7.5 | 36 to 54 |
 | As it is | 6.7 | 30 to 41 |
+
+## The stricter check, after the work on speed
+
+The check now owes service as soon as P5's own conditions hold, whatever `/readyz` says. A node that is not ready although nothing has changed for 60 s is a breach. A second reader found that every breach of the old check still is one.
+
+`--pin --cores 2 --rate 1200 --faults known` at adae9137 **kept every promise that it exercised,** with 691,410 requests. The longest owed wait was 6.9 s, in `all-killed:503`. The longest of any kind was 22.4 s in that fault, which keeps one node down for its first 9.5 s.
+It had ten cores of its own beside other work. The hypervisor took 0.1% of their time, and 3.8% in the worst five seconds. The other three commands have not run on this code.
