@@ -16,6 +16,12 @@ check(async () => {
   await sleep(3000);
   const past = await moment();
   await sleep(20000); // The room erases the deleted text once it is quiet, which the feed shows.
+  const feed = Object.assign(new Copy(), { cursor: past });
+  await feed.catchUp(a);
+  const stray = feed.lines.find(line => line.object !== 'yjs/quiet');
+  if (stray) throw new Error(`something has changed: ${JSON.stringify(stray)}`);
+  if (!feed.lines.length) throw new Error('no sweep since the moment');
+  feed.lines.length = 0;
   if (!control) {
     author.provider.connect();
     await until(20, () => author.provider.synced, 'the editor');
@@ -24,11 +30,8 @@ check(async () => {
     say(`a call that changes nothing gets ${show(await write(a, 'register/quiet/cas', { expect: 5, value: 6 }))}`);
   }
   author.text.insert(5, ', written offline');
-  const feed = Object.assign(new Copy(), { cursor: past });
   await feed.catchUp(a);
-  const stray = feed.lines.find(line => line.object !== 'yjs/quiet');
-  if (stray) throw new Error(`something has changed: ${JSON.stringify(stray)}`);
-  feed.lines.length = 0;
+  if (feed.lines.length) throw new Error(`something has changed: ${JSON.stringify(feed.lines[0])}`);
 
   for (const type of ['yjs', 'register']) say((await tenure('restore', ARCHIVE, `--at=${past}`, `--type=${type}`, at(a))).output.split('\n')[0]);
   await feed.catchUp(a);

@@ -1,6 +1,6 @@
 // Happens: restore --type sets back an object whose only change since the moment is Tenure's own rewriting of its FTS5 index, so its sockets get a reset and its kept events are dropped.
 // Should: an object that nobody has changed is left alone, as a swept Yjs room now is. With --control no row is deleted before the moment.
-const { check, defect, control, say, sleep, until, THREE_NODES, Cluster, write, must, connect, jar } = require('../lib');
+const { check, defect, control, sleep, until, THREE_NODES, Cluster, write, must, connect, jar } = require('../lib');
 const { ARCHIVE, FLAGS, mustRun, moment, at } = require('../lib/history');
 
 check(async () => {

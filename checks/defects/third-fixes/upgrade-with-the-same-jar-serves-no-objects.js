@@ -2,8 +2,8 @@
 // Should: code that the cluster already runs goes on running, and its values stay readable. With --control no constructor touches the member. PREVIOUS names the built folder of 0.4.0.
 // --validates only has the constructor call requireNonNull on it. --deployed uses `deploy` in place of --app.
 const fs = require('fs');
-const { check, defect, control, say, sleep, tmp, Cluster, THREE_NODES, write, read, must, show, jar } = require('../lib');
-const { FLAGS, tenure, mustRun, at } = require('../lib/history');
+const { check, defect, control, say, tmp, Cluster, THREE_NODES, write, read, must, show, jar } = require('../lib');
+const { FLAGS, at } = require('../lib/history');
 
 const PREVIOUS = process.env.PREVIOUS, deployed = process.argv.includes('--deployed');
 const USE = control ? '' : process.argv.includes('--validates') ? 'Objects.requireNonNull(tags);' : 'tags.add(title);';

@@ -41,6 +41,7 @@ class DeletedWordsTest {
   private final SqlDesk desk = new SqlDesk();
   private int mostReadsInATurn;
   private int upkeeps;
+  private boolean allowsUpkeep;
 
   @ParameterizedTest
   @CsvSource(
@@ -182,6 +183,7 @@ class DeletedWordsTest {
   @CsvSource({"8000, 50, false", "8000, 8000, true"})
   void nearlyAllRowsAreDeleted_noTurnReadsMuch_andOnlyTheLeastStepRunsAsUpkeep(
       int rows, int oneIn, boolean needsUpkeep) {
+    allowsUpkeep = needsUpkeep;
     desk.execute("CREATE VIRTUAL TABLE t USING fts5(a)");
     desk.execute("INSERT INTO t (t, rank) VALUES ('automerge', 0), ('crisismerge', 1000)");
     for (int from = 0; from < rows; from += 2000) {
@@ -224,6 +226,7 @@ class DeletedWordsTest {
       Outcome outcome = Sweep.run(draft, alarm.get().nextMillis());
       mostReadsInATurn = Math.max(mostReadsInATurn, draft.readPages);
       if (draft.demandedUpkeep != null) {
+        assertThat(allowsUpkeep).as("only a long step may hold calls up").isTrue();
         upkeeps++;
         draft.demandedUpkeep.accept(desk.object.state);
       } else {
