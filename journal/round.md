@@ -1,22 +1,19 @@
 # The bug round after 0.4.0
 
-This page says where the round stands, and what is left. [The changelog](../CHANGELOG.md) lists what is mended, and [the open bugs](open-bugs.md) what is not. The work on speed has not begun.
+This page says where the round stands, and what is left. [The changelog](../CHANGELOG.md) lists what is mended, and [the open bugs](open-bugs.md) what is not.
 
 ## The checks
 
-- **The suite** passed on a fresh clone of 827872a8, with 7,578 tests in 19 minutes. Only the journal has changed since. The run before it had met [a fault of the schedules' harness](bugs/simulated-socket-outlives-its-loop.md).
-- **[The check from outside](outside-runs.md#after-the-first-fixes-to-040)** kept every promise with `--faults known`. The longest owed wait was 3.6 s, and the longest of any kind 18.7 s, after all nodes were killed.
-- **70 of the 78 scripts** that 0.4.0's testers left exit with 0. Each ran once, most of them beside the suite. `archive/restore-of-a-type-resets-unchanged-objects` is not among them: it needs the longer set-up of its copy here, and then passes. All 39 scripts of mended later finds that were run again exit with 0.
-- `big-room-starves-its-edge` had a wait of 1.4 s on eight cores of its own, where 0.4.0 had 27 to 37.
+@@CHECKS@@
 
-These seven still show their bugs:
+## The speed
 
-| Script | What it showed |
+| | |
 |---|---|
-| `waits/restarted-host-is-swamped-beside-an-idle-standby` | A write waited 21.4 s, on eight cores of its own beside four other scripts. 0.4.0 had 24 to 51 s on a busy machine, and 9.1 s on a quiet one. The wait was not traced |
-| `limits/many-senders-to-one-receiver-hold-up-their-hosts` | An unrelated message waited 56 s, on four cores beside the suite |
-| `limits/turn-that-takes-entries-one-by-one-is-quarantined`, `limits/queue-slows-with-every-entry-that-has-passed` | Their objects are quarantined |
-| `connect/kept-rooms-end-each-other-below-their-limits`, and the two of tldraw's photos | Sockets are closed again and again |
+| [On one machine](speed-beside-0.4.0.md) | A write through a site waits 7.5 ms above its floor, where it waited 12.8. `peak` is no worse. A frozen region is back after 6.7 to 7.9 s, and a frozen host after 3.9 to 4.8 s, which **both miss their targets.** The host may be a little slower than under 0.4.0 |
+| [At full size](full-size-again.md) | **No target was met, and there is no verdict.** The machines of the sites were full under both versions. A witness saw the 10 s broken, for 13.4 s. The leads do follow the heirs after 2 s, where they took up to 18. The room, and a gateway or site that freezes alone, were not run |
+
+The next run at full size needs seven cores for each machine of sites, and about 45 minutes. Before it, find out why heirs that are short of cores took their objects more slowly than under 0.4.0. The run held 291 core-hours, and the comparisons on one machine took 43.
 
 ## What the testers found
 
@@ -31,7 +28,12 @@ No tester lost an acknowledged write from a running cluster.
 | The fixes of the history and erasure | 6 | Mended. The fixes had caused five. The worst wrote an archive in mid-upgrade that 0.4.0 could not read |
 | The fixes of storage, credentials and outages | 0 | Two sentences of the manual were wrong |
 | A record against the promises | 4 | Mended. One was that archive again |
-| The fixes of those fixes | 7 | Two, of async timers, are mended, and that has had no tester. [Five are open](bugs/what-the-second-fixes-have-left.md) |
+| The fixes of those fixes | 7 | Mended. The two of async timers have had no tester since |
+| The later fixes of SQL, alarms and deploys | 6 | Three are mended, and one partly. Two went with [a fix that was undone](bugs/overridden-initializer-is-believed.md) |
+| The later fixes of imports, erasure and restores | 10 | Seven are mended, one partly, and two are open |
+| The fixes of those 16 | 3 | Two went with that fix. The worse kept an upgraded cluster from serving at all. [One is open](bugs/long-merge-step-counts-as-a-change.md) |
+| The quicker failover | 2 | @@FAIL@@ |
+| Gateways, late hosts and readiness | @@LATE@@ |
 
 The record had five runs on four regions, two of them across the rolling upgrade, with 119,000 attempts and 40 faults. It did not judge the limits on time, since its cores were full, nor sites, TLS, clocks, disks' faults, imports or whole restores.
 
@@ -42,17 +44,18 @@ The record had five runs on four regions, two of them across the rolling upgrade
 - [The archive slows writes](the-archive-belongs-to-the-cluster.md) while its place is behind, which changes promise 153.
 - [Operators' commands need a warrant](warrants.md). Nothing warns before the format rises that an edge lacks a token for that.
 - One kind of unedited export of 0.4.0 [is refused](values-as-json.md), since it cannot be told from an edited one.
-- The cost of the fixes on the warm path has not been measured.
+- [An alarm keeps its named calls' keys](named-calls.md#an-alarm-that-throws) after a throw. That keeps the promise of once, but breaks a program that followed 0.4.0's sentence to the contrary, and refunds before it throws.
+- [Sites and gateways wait less](one-wait-for-company.md), for three quarters more packets at a gateway, and up to a fifth more CPU in all.
 
 ## What is left
 
-**Wrong answers.** [The first table of the open bugs](open-bugs.md#lost-data-and-wrong-answers) has them. Nobody has yet tried to mend the first migration, FTS5's words, the named call after an alarm's throw, the retries of old formats, the Java default, or the call that runs after its 504.
+**Wrong answers.** [The first table of the open bugs](open-bugs.md#lost-data-and-wrong-answers) has them. Nobody has yet tried to mend a callee's kept answer, the unpacking of a jurisdiction's objects, the retries of old formats, or the call that runs after its 504. A tester also saw an alarm's unnamed callee repeat its own named call after each throw.
 
-**Outages.** These have not been worked on:
+**Outages.**
 
-- Late hosts that keep their objects, `/readyz` by a timer, and the wait after all nodes restart.
-- The limits: many senders to one receiver, reads behind removed entries, kept rooms that end each other, and tldraw's photos.
-- The check from outside still owes nothing to a node that is not ready, and does not print the hypervisor's time.
+- A store with short pauses [keeps the shards that it leads](lateness.md), and at full size that is the tail. An edge in a process of its own still turns ready after 8 s, however cold it is. `SlowStart` and `TurnDelays` still stand beside the measured lateness.
+- The limits have not been worked on: many senders to one receiver, reads behind removed entries, kept rooms that end each other, and tldraw's photos.
+- The stricter check from outside has run only with `--faults known`.
 
 **Crashes.** Object code that ends hosts, a suite for HTTP/2's conformance, and a fuzzer's run on the log's decoders. Five older scripts still do not set up, and nor do `repeat-is-denied-by-another-jar` and `shape-change-erases-data`.
 
@@ -62,6 +65,8 @@ The record had five runs on four regions, two of them across the rolling upgrade
 - Some new tests were not seen to fail without their change: the first Java tests of Yjs rooms and of recorded migrations, `RenewedIdSecretTest`, `PurgeProgressTest`, `OldCursorTest`, and most of `ArchivePlannerTest` and of the snapshots of fields.
 - A second reader compared every changed test with 0.4.0's, and found four that had become weaker. They are as strict again. Another checked the later fixes of two harnesses: [nginx's port](bugs/two-nginx-tests-share-a-port.md) and [a simulated socket](bugs/simulated-socket-outlives-its-loop.md).
 - The stricter gate for `vouch` has passed 143 seeds of `schedules --rounds vouching`. It should have a few hundred.
-- Buckets with versions were tested only against mocks.
+- The changes for speed have passed the schedules only with the suite's seeds and about 28 more. [A standby's opening](what-a-takeover-costs.md) counts as a renewal, which was argued from the existing models and has none of its own.
+- `BankStormTest` has 40 calm seeds, and about one in a hundred shows [an open time-out](bugs/call-between-busy-objects-times-out.md). So any change of simulated timing fails it about one time in three.
+- Two second readers found ten tests or checks that the work on speed and its fixes had made weaker or wrong. They have been changed as those readers asked, except that the warning about a starved host stays removed.
 
 The version is still 0.4.0.
