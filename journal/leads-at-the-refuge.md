@@ -38,7 +38,7 @@ It is an ordinary hand-over, and no rule of Raft or of leases has changed, so th
 
 A site guessed only at hosts of its nearest region, and only on a call's first attempt. With that region gone it asked the directory about every object, first at a replica that was gone too.
 It now sends the guess to the refuge, whose host checks it against a copy next door. An attempt that was lost with its gateway no longer ends the guessing. A wrong guess is dearer there, so the site does this only while most of its guesses are right.
-At first these guesses went past [the limit on takeovers](pacing-takeovers.md). Now any guess at a lost host's object takes a place there.
+At first these guesses went past [the limit on takeovers](pacing-takeovers.md). Now any guess at a lost host's object takes a place there. If none is free, the lane [asks the directory](bugs/site-queues-healthy-objects-behind-a-takeover.md).
 
 ## Lookups leave a silent replica
 

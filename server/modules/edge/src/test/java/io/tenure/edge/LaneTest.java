@@ -342,6 +342,22 @@ class LaneTest {
     assertThat(calls()).hasSize(TAKEOVERS).allMatch(Call::getGuessed);
   }
 
+  /** It may turn out to live on a shard that is well. */
+  @Test
+  void takeoversHaveEveryPlace_aNameWithoutAHintIsLookedUpAtOnce() {
+    List<String> lost = loseHostTwo().limit(TAKEOVERS + 1).toList();
+    lost.stream().skip(1).forEach(object -> post(object, HOME_ONLY));
+    sent.clear();
+
+    var add = new Invocation(lost.getFirst(), "add", ByteString.EMPTY, false, "", "", false);
+    lane.call(new Client(), add, results::add);
+    loop.runFor(10);
+
+    assertThat(calls()).isEmpty();
+    assertThat(sent)
+        .anyMatch(it -> it.getValue() instanceof Question question && question.hasFindHome());
+  }
+
   @Test
   void oneLostObjectHasThousandsOfCalls_theyTakeOnePlace() {
     List<String> lost = loseHostTwo().limit(2).toList();
@@ -472,7 +488,11 @@ class LaneTest {
                 .addNodes(NodeInfo.newBuilder().setId("one"))
                 .addNodes(NodeInfo.newBuilder().setId("two"))
                 .addNodes(NodeInfo.newBuilder().setId("three"))
-                .addGroups(Group.newBuilder().setId(1).setKind(Group.Kind.PARTITION))
+                .addGroups(
+                    Group.newBuilder()
+                        .setId(1)
+                        .setKind(Group.Kind.PARTITION)
+                        .addMembers("directory"))
                 .addGroups(
                     Group.newBuilder()
                         .setId(SHARD)

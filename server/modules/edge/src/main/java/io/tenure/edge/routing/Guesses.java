@@ -5,6 +5,7 @@ import io.tenure.cluster.Context;
 import io.tenure.edge.Invocation;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 
 /**
  * Where to send a call whose object has no hint, without asking the directory. Most objects were
@@ -36,8 +37,11 @@ final class Guesses {
   /**
    * Empty if it is better to ask. A wrong guess is dear outside the edge's own region or its site's
    * nearest. So one goes further only from a site whose region is lost, where asking is dear too.
+   *
+   * @param wouldWaitAt whether the call would have to wait its turn at a shard. A guess never does,
+   *     since its object may live on a shard that is well
    */
-  Optional<Hint> make(Invocation invocation) {
+  Optional<Hint> make(Invocation invocation, IntPredicate wouldWaitAt) {
     String here = context.layout().regionServing(context.self().getRegion());
     boolean isWantedElsewhere = !invocation.home().isEmpty() && !invocation.home().equals(here);
     boolean isLikely = shareRight >= 0.5 && !isWantedElsewhere;
@@ -45,6 +49,9 @@ final class Guesses {
       return Optional.empty();
     }
     int shard = likelyHome(invocation.object());
+    if (wouldWaitAt.test(shard)) {
+      return Optional.empty();
+    }
     Optional<String> host =
         candidates
             .choose(invocation.object(), shard, List.of())

@@ -162,7 +162,7 @@ public abstract class RoutedCall extends PendingCall {
   private void guessOrAsk() {
     Optional<Hint> guess =
         retries == lostOnTheWay && decliners.isEmpty()
-            ? router.guesses.make(invocation)
+            ? router.guesses.make(invocation, this::wouldWaitForPlace)
             : Optional.empty();
     if (guess.isEmpty()) {
       router.homes.find(object(), () -> !isFinished(), this::found);
@@ -219,13 +219,21 @@ public abstract class RoutedCall extends PendingCall {
 
   /** Returns false if the call is a takeover, and has to wait for its turn among those. */
   private boolean tryToTakePlace(int callShard) {
-    if (takeoverShard == 0 && callShard != 0 && !isNewName && hasLostItsHost(callShard)) {
+    if (needsPlace(callShard)) {
       if (!router.takeovers.begin(this, object(), callShard)) {
         return false;
       }
       takeoverShard = callShard;
     }
     return true;
+  }
+
+  private boolean wouldWaitForPlace(int callShard) {
+    return router.takeovers.wouldHoldBack(object(), callShard) && needsPlace(callShard);
+  }
+
+  private boolean needsPlace(int callShard) {
+    return takeoverShard == 0 && callShard != 0 && !isNewName && hasLostItsHost(callShard);
   }
 
   private boolean hasLostItsHost(int servingShard) {

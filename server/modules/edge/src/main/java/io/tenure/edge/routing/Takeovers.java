@@ -53,9 +53,7 @@ final class Takeovers {
     if (line.open.size() >= LEAST_PLACES_PER_SHARD) {
       onBacklog.run();
     }
-    boolean hasPlace =
-        line.open.containsKey(object)
-            || (hasRoom(line) && (line.waiting.isEmpty() || object.equals(released)));
+    boolean hasPlace = hasPlace(line, object);
     if (hasPlace) {
       line.open.merge(object, 1, Integer::sum);
     } else {
@@ -70,6 +68,17 @@ final class Takeovers {
       isReleaseDue = true;
       loop.execute(this::release);
     }
+  }
+
+  /** Whether {@link #begin} would make a call to this object wait. */
+  boolean wouldHoldBack(String object, int shard) {
+    Line line = lines.get(shard);
+    return line != null && !hasPlace(line, object);
+  }
+
+  private boolean hasPlace(Line line, String object) {
+    return line.open.containsKey(object)
+        || (hasRoom(line) && (line.waiting.isEmpty() || object.equals(released)));
   }
 
   private boolean hasRoom(Line line) {
