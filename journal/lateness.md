@@ -21,9 +21,9 @@ Neither mechanism knew how long calls waited, or how long they would wait elsewh
 | What moves | Everything, with one log entry for each tenancy | What fits in half of the neighbours' room, object by object |
 | Not a flood, since | A probe finds that others take the machine | It serves no more than its part, and does not fill its cores |
 | Not by chance, since | Two probes agree, and the lateness is not falling | It was late in eight seconds more than it was not |
-| No flapping, since | Each relapse doubles the pause | Each move that was over within a minute doubles the proof |
+| No flapping, since | Each relapse doubles the pause, up to 30 s | Each move that was over within a minute doubles the proof |
 
-`/readyz` fails while a host stands aside. A new host waits for its objects with no time limit. If they stay away for other reasons, it is ready once it has kept up for 20 s on end.
+`/readyz` fails while a host stands aside. A new host waits for its objects with no time limit. If they stay away for other reasons, it is ready once it has kept up for 20 s on end, [also if a job slows their return](bugs/periodic-job-keeps-a-restarted-host-unready.md).
 
 ## Options
 

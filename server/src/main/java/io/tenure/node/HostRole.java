@@ -176,13 +176,14 @@ final class HostRole {
   }
 
   void watchReturningLoad(Wiring wiring, Loop loop, BooleanSupplier isCatchingUp) {
-    BooleanSupplier keepsUp = () -> running.stream().allMatch(it -> it.host().wantsObjects());
+    BooleanSupplier wantsObjects = () -> running.stream().allMatch(it -> it.host().wantsObjects());
+    BooleanSupplier keepsUp = () -> running.stream().allMatch(it -> it.host().keepsUp());
     returningLoad =
         Optional.of(
             wiring.start(
                 Address.returningLoad(wiring.self.getId()),
                 loop,
-                context -> new ReturningLoad(context, isCatchingUp, keepsUp)));
+                context -> new ReturningLoad(context, isCatchingUp, wantsObjects, keepsUp)));
     onEachLoop(host -> host.watchReturningLoad(this::isLoadReturning));
   }
 

@@ -94,6 +94,7 @@ public final class Host implements Receiver {
   private volatile int activationCount;
   private volatile boolean hasLeft;
   private volatile boolean wantsObjects;
+  private volatile boolean keepsUp;
   private volatile long waitNanos;
   private volatile long tickedNanos;
   private volatile Optional<String> obstacle = Optional.of("no shard has been given to this host");
@@ -244,6 +245,11 @@ public final class Host implements Receiver {
   /** Whether others may hand it further objects. Any thread may ask. */
   public boolean wantsObjects() {
     return wantsObjects;
+  }
+
+  /** Whether it takes objects, and their calls do not queue for it. Any thread may ask. */
+  public boolean keepsUp() {
+    return keepsUp;
   }
 
   private Ping answerToPing() {
@@ -453,6 +459,7 @@ public final class Host implements Receiver {
     tickedNanos = context.nanoTime();
     waitNanos = admission.waitNanos() + shared.lateTurns().waitNanos(tickedNanos);
     wantsObjects = shared.wantsObjects();
+    keepsUp = !shared.isBehind() && !shared.claimPolicy().declines();
     activationCount = residences.values().stream().mapToInt(ShardClient::activationCount).sum();
     hasLeft = admission.isStopping() && residences.values().stream().allMatch(ShardClient::hasLeft);
     if (!residences.isEmpty()) {

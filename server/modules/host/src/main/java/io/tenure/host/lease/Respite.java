@@ -68,7 +68,13 @@ public final class Respite implements Receiver {
   /** A probe takes a core, so a host that is late for reasons of its own runs only a few. */
   private static final long REST_NANOS = Duration.ofSeconds(3).toNanos();
 
-  private static final long LONGEST_PAUSE_NANOS = Duration.ofMinutes(5).toNanos();
+  /**
+   * The host is unready through a pause, even if it is sound, and so holds up a rolling restart.
+   */
+  private static final long LONGEST_PAUSE_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /** To stand aside again within this time is a relapse. */
+  private static final long RELAPSE_NANOS = Duration.ofMinutes(5).toNanos();
 
   /** Time to find that one successor is silent, and to hear from the next. */
   private static final long ALONE_NANOS = Duration.ofSeconds(5).toNanos();
@@ -102,7 +108,7 @@ public final class Respite implements Receiver {
     this.onChange = onChange;
     successors = new Successors(context);
     nextProbeNanos = context.nanoTime();
-    returnedNanos = nextProbeNanos - LONGEST_PAUSE_NANOS;
+    returnedNanos = nextProbeNanos - RELAPSE_NANOS;
     lateNanos = nextProbeNanos - REST_NANOS;
     context.loop().every(TICK, this::tick);
   }
@@ -167,7 +173,7 @@ public final class Respite implements Receiver {
     long nowNanos = context.nanoTime();
     heardOfFitHostNanos = successors.haveFitHost() ? nowNanos : heardOfFitHostNanos;
     if (!standsAside && shouldStandAside()) {
-      boolean isRelapse = nowNanos - returnedNanos < LONGEST_PAUSE_NANOS;
+      boolean isRelapse = nowNanos - returnedNanos < RELAPSE_NANOS;
       pauseNanos = isRelapse ? Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS) : REST_NANOS;
       nextProbeNanos = nowNanos + pauseNanos;
       log.warn(

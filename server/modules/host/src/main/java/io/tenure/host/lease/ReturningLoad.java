@@ -32,10 +32,16 @@ public final class ReturningLoad implements Receiver {
   private static final long WORD_LASTS_NANOS = Duration.ofSeconds(10).toNanos();
 
   /**
-   * A host that has kept up for so long on end has been offered its whole load. What is still
-   * elsewhere stays for other reasons, as when some edge cannot reach this host.
+   * A host that has wanted objects for so long on end has been offered its whole load. What is
+   * still elsewhere stays for other reasons, as when some edge cannot reach this host.
    */
   private static final long PROOF_NANOS = Duration.ofSeconds(20).toNanos();
+
+  /**
+   * Calls that wait for their own object slow the return too, and may do so for good. So from this
+   * age on, it is proof enough that the host has kept up.
+   */
+  private static final long WARM_NANOS = Duration.ofSeconds(50).toNanos();
 
   /** A host learns how many calls a shard has only every few seconds. */
   private static final long SHORTEST_NANOS = Duration.ofSeconds(8).toNanos();
@@ -46,8 +52,10 @@ public final class ReturningLoad implements Receiver {
 
   private final Context context;
   private final BooleanSupplier isCatchingUp;
+  private final BooleanSupplier wantsObjects;
   private final BooleanSupplier keepsUp;
   private long startedNanos;
+  private long reluctantNanos;
   private long behindNanos;
 
   /** The hosts whose last answer named one of this host's shards, and when that came. */
@@ -58,11 +66,17 @@ public final class ReturningLoad implements Receiver {
   private volatile int ticksUntilKnown = TICKS_FOR_A_FIRST_ANSWER;
 
   /** Nothing is handed back while the node is catching up, so that time does not count. */
-  public ReturningLoad(Context context, BooleanSupplier isCatchingUp, BooleanSupplier keepsUp) {
+  public ReturningLoad(
+      Context context,
+      BooleanSupplier isCatchingUp,
+      BooleanSupplier wantsObjects,
+      BooleanSupplier keepsUp) {
     this.context = context;
     this.isCatchingUp = isCatchingUp;
+    this.wantsObjects = wantsObjects;
     this.keepsUp = keepsUp;
     startedNanos = context.nanoTime();
+    reluctantNanos = startedNanos;
     behindNanos = startedNanos;
     context.loop().after(TICK_NANOS, this::tick);
   }
@@ -107,10 +121,15 @@ public final class ReturningLoad implements Receiver {
   private void tick() {
     long nowNanos = context.nanoTime();
     startedNanos = isCatchingUp.getAsBoolean() ? nowNanos : startedNanos;
-    behindNanos = keepsUp.getAsBoolean() && !isCatchingUp.getAsBoolean() ? behindNanos : nowNanos;
+    reluctantNanos =
+        wantsObjects.getAsBoolean() && !isCatchingUp.getAsBoolean() ? reluctantNanos : nowNanos;
+    behindNanos = keepsUp.getAsBoolean() ? behindNanos : nowNanos;
     long ageNanos = nowNanos - startedNanos;
     standIns.values().removeIf(nanos -> nowNanos - nanos >= WORD_LASTS_NANOS);
-    isUnderWay = !standIns.isEmpty() && nowNanos - behindNanos < PROOF_NANOS;
+    boolean isProven =
+        nowNanos - reluctantNanos >= PROOF_NANOS
+            || (ageNanos >= WARM_NANOS && nowNanos - behindNanos >= PROOF_NANOS);
+    isUnderWay = !standIns.isEmpty() && !isProven;
     isOver = !isUnderWay && ageNanos >= SHORTEST_NANOS;
     ticksUntilKnown = isOver ? 0 : Math.max(0, ticksUntilKnown - 1);
     if (!isOver) {

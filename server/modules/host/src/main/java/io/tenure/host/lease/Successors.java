@@ -3,6 +3,7 @@ package io.tenure.host.lease;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.Address;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.Ping;
 import io.tenure.wire.Shares;
@@ -74,11 +75,16 @@ final class Successors {
 
   boolean haveRoom() {
     return successors().stream()
-        .anyMatch(host -> answerOf(host).filter(Successors::showsRoom).isPresent());
+        .anyMatch(host -> answerOf(host).filter(this::showsRoom).isPresent());
   }
 
-  private static boolean showsRoom(Ping answer) {
-    return answer.getRoomPercent() >= LEAST_ROOM_PERCENT;
+  /** A host of the release before the sixth format reports no room, and says only if it is full. */
+  private boolean showsRoom(Ping answer) {
+    boolean mayBeOlder =
+        context.layout().map().getFormat() < Formats.SIXTH
+            && answer.getRoomPercent() == 0
+            && answer.getLateMillis() == 0;
+    return mayBeOlder ? !answer.getIsFull() : answer.getRoomPercent() >= LEAST_ROOM_PERCENT;
   }
 
   /** Whether most objects would wait less than so long there, with the distance. */

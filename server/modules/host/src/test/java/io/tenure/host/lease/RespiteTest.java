@@ -10,6 +10,7 @@ import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Distance;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Ping;
@@ -39,6 +40,7 @@ class RespiteTest {
   private static final Reading CROWDED = new Reading(0.875, 0.35, 1);
 
   private final ManualLoop loop = new ManualLoop();
+  private Layout layout = layout(Formats.NEWEST);
   private final Context context = context();
   private final List<Boolean> changes = new ArrayList<>();
   private final Lateness lateness = new Lateness(context, () -> this.queuedMillis * 1_000_000);
@@ -240,6 +242,52 @@ class RespiteTest {
   }
 
   @Test
+  void manyRelapses_aSoundHostIsBackAfterHalfAMinute() {
+    for (int i = 0; i < 10; i++) {
+      reading = CROWDED;
+      while (!respite.standsAside()) {
+        beLate(1000, 1);
+      }
+
+      assertThat(secondsToRecover()).isLessThan(35);
+    }
+  }
+
+  @Test
+  void successorsOfThePreviousReleaseSayNothingOfRoom_standsAsideAndStaysAside() {
+    layout = layout(Formats.OLDEST_SERVED);
+    answers.replaceAll((_, _) -> Ping.getDefaultInstance());
+
+    beLate(1000, 3);
+    beLate(0, 60);
+
+    assertThat(changes).containsExactly(true);
+  }
+
+  @Test
+  void successorIsFullOrSaysThatItHasLittleRoomDuringAnUpgrade_nothingMoves() {
+    layout = layout(Formats.OLDEST_SERVED);
+    for (Ping.Builder answer :
+        List.of(Ping.newBuilder().setIsFull(true), Ping.newBuilder().setRoomPercent(10))) {
+      answers.put("b-1", answer.build());
+      beLate(2000, 20);
+    }
+
+    assertThat(changes).isEmpty();
+  }
+
+  /** Expected to fail: see journal/bugs/equally-late-hosts-give-all-objects-to-one.md. */
+  @Test
+  void successorIsAsLateButSeemsPunctualNowAndThen_nothingMoves_expectedToFail() {
+    for (int second = 0; second < 20; second++) {
+      answers.put("b-1", second % 2 == 0 ? LATE : HAS_ROOM);
+      beLate(750, 1);
+    }
+
+    assertThat(changes).containsExactly(true);
+  }
+
+  @Test
   void pausesRepeatInStepWithTheHostsTicks_theyAreMeasuredAllTheSame() {
     double allSeconds = 0;
     for (int i = 0; i < 200; i++) {
@@ -292,8 +340,8 @@ class RespiteTest {
     }
   }
 
-  private Context context() {
-    ClusterMap.Builder map = ClusterMap.newBuilder();
+  private static Layout layout(int format) {
+    ClusterMap.Builder map = ClusterMap.newBuilder().setFormat(format);
     Group.Builder shard = map.addGroupsBuilder().setKind(Group.Kind.SHARD).setId(2).setHome("a");
     for (String region : List.of("a", "b", "c")) {
       map.addNodesBuilder().setId(region + "-1").setRegion(region);
@@ -303,8 +351,11 @@ class RespiteTest {
     Distance.Builder fromHome = Distance.newBuilder().setFromRegion("a");
     map.addDistances(fromHome.setToRegion("b").setRoundTripMillis(30));
     map.addDistances(fromHome.setToRegion("c").setRoundTripMillis(150));
-    NodeInfo self = map.getNodes(0);
-    var layout = new Layout(map.build());
+    return new Layout(map.build());
+  }
+
+  private Context context() {
+    NodeInfo self = layout.map().getNodes(0);
     return new Context(
         self,
         Address.respite(self.getId()),

@@ -21,12 +21,17 @@ class ReturningLoadTest {
 
   private final ManualLoop loop = new ManualLoop();
   private final ReturningLoad load =
-      new ReturningLoad(context(), () -> this.isCatchingUp, () -> this.keepsUp);
+      new ReturningLoad(
+          context(),
+          () -> this.isCatchingUp,
+          () -> this.keepsUp && !this.slowsTheReturn,
+          () -> this.keepsUp);
   private List<Integer> shardsWithStrays = List.of();
   private int pings;
   private boolean isSilent;
   private boolean isCatchingUp;
   private boolean keepsUp;
+  private boolean slowsTheReturn;
 
   @Test
   void standbyServesItsObjects_isUnderWayUntilThatEnds_andNeverAgain() {
@@ -87,6 +92,21 @@ class ReturningLoadTest {
       loop.runFor(5000);
       assertThat(load.isUnderWay()).isTrue();
     }
+  }
+
+  @Test
+  void hostKeepsUpButAJobSlowsTheReturnAgainAndAgain_theWaitEndsWithinAMinute() {
+    shardsWithStrays = List.of(OWN_SHARD);
+    keepsUp = true;
+
+    for (int i = 0; i < 9; i++) {
+      slowsTheReturn = i % 4 != 3;
+      loop.runFor(5000);
+      assertThat(load.isUnderWay()).isTrue();
+    }
+    loop.runFor(10_000);
+
+    assertThat(load.isUnderWay()).isFalse();
   }
 
   /** After a long outage, the standbys start its objects only as it begins to catch up. */
