@@ -67,6 +67,8 @@ None of these loses a write or gives a wrong answer.
 | Reads get slower with each entry that a turn or a queue has removed | Take entries in pages | `limits/turn-that-takes-entries-one-by-one-is-quarantined`, `limits/queue-slows-with-every-entry-that-has-passed` |
 | Kept rooms end each other below their limits, and tldraw's rooms do not survive photos | Give hosts more heap | `connect/kept-rooms-end-each-other-below-their-limits`, `connect/tldraw-room-loops-on-a-pasted-photo`, `connect/tldraw-room-with-ten-photos-never-opens-again` |
 | At full size on overloaded machines, an object of a frozen region [took no write for 13.4 s](full-size-again.md#the-answers). A frozen host's objects came back more slowly than under 0.4.0 there, which may be a regression | Leave [room](../docs/sizing.md) | None. It was seen on 97 machines |
+| A node is stopped [7 to 9 s after a leader's loss](bugs/stop-just-after-7-s-of-a-loss-strands-shards.md), and shards wait for the lost one | Wait 10 s before such a stop | `SilentVotersTest` |
+| Hosts that are [all equally late](bugs/equally-late-hosts-give-all-objects-to-one.md) give their objects to one of them | Leave [room](../docs/sizing.md) | `RespiteTest` |
 | For a replica that is stuck on a running node, `--repair-after` starts afresh with each leading coordinator | Drain that node | None |
 | A region is lost at peak. Its last objects are back after 7 to 8 s, and [after more than 10 s](../BENCHMARKS.md#this-release) if the survivors' machine also loses a tenth of its cores | Leave [room](../docs/sizing.md) | None. `./tenure bench peak-region-loss` shows it |
 | Sites restart together on a machine that is short of cores. Calls through them [waited 10 to 12 s](gateways.md#a-testers-runs), probably since their code is still cold | Restart sites a few at a time | The check from outside, with `--layout gateways` |
@@ -129,6 +131,7 @@ None of these loses a write or gives a wrong answer.
 | A steady, slow reader of a stream [is cut off](bugs/steady-slow-reader-of-a-stream-is-cut-off.md) | Read ahead | `programs/steady-slow-reader-of-a-stream-is-cut-off` |
 | A client [blames its clock](bugs/client-blames-its-clock-for-a-long-stream.md) for a repeated stream | Use a plain HTTP client | `programs/client-blames-its-clock-for-a-long-stream` |
 | A streamed response stays open while its effect's `onEffect` keeps throwing | Mend the hook | None |
+| [A busy room stays at a late gateway](bugs/busy-room-stays-at-a-late-gateway.md) | Drain that gateway | `late-hosts/busy-room-stays-at-a-late-gateway` |
 | A restore, and a move or backup of very small rows, [run at only 16 to 31 MiB/s](pipelined-transfer.md#what-limits-the-rate) on four or five shared cores | Allow for that time | None |
 | One object's messages need [over 10 s to reach 100,000 others](alarms.md#loads-set-the-pace-of-a-fan-out) | Send from several objects | `OutboxBacklogTest` |
 | While its shares keep moving and code keeps being deployed, an object [may follow its callers minutes late](outside-runs.md#the-first-crossed-runs-and-replays) | [Move it](../docs/moves.md) yourself | `RemoteCallersTest` |

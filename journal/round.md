@@ -4,7 +4,7 @@ This page says where the round stands, and what is left. [The changelog](../CHAN
 
 ## The checks
 
-@@CHECKS@@
+- **[The stricter check from outside](outside-runs.md#the-stricter-check-after-the-work-on-speed)** kept every promise with `--faults known` at adae9137. The longest owed wait was 6.9 s, and the longest of any kind 22.4 s, after all nodes were killed.
 
 ## The speed
 
@@ -32,8 +32,8 @@ No tester lost an acknowledged write from a running cluster.
 | The later fixes of SQL, alarms and deploys | 6 | Three are mended, and one partly. Two went with [a fix that was undone](bugs/overridden-initializer-is-believed.md) |
 | The later fixes of imports, erasure and restores | 10 | Seven are mended, one partly, and two are open |
 | The fixes of those 16 | 3 | Two went with that fix. The worse kept an upgraded cluster from serving at all. [One is open](bugs/long-merge-step-counts-as-a-change.md) |
-| The quicker failover | 2 | @@FAIL@@ |
-| Gateways, late hosts and readiness | @@LATE@@ |
+| The quicker failover | 2 | One, which the work had caused, is mended. [The other](bugs/stop-just-after-7-s-of-a-loss-strands-shards.md) is open, and 0.4.0 has it too |
+| Gateways, late hosts and readiness | 5 | Three are mended. Open: [equally late hosts](bugs/equally-late-hosts-give-all-objects-to-one.md), and [a busy room](bugs/busy-room-stays-at-a-late-gateway.md). No tester has tried these last four fixes, nor those of [the turn that starts over](bugs/turn-that-starts-over-never-fits.md) and [the dropped read of a key](bugs/dropped-key-read-stops-a-chain.md) |
 
 The record had five runs on four regions, two of them across the rolling upgrade, with 119,000 attempts and 40 faults. It did not judge the limits on time, since its cores were full, nor sites, TLS, clocks, disks' faults, imports or whole restores.
 
