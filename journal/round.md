@@ -4,16 +4,26 @@ This page says where the round stands, and what is left. [The changelog](../CHAN
 
 ## The checks
 
+- **The suite** passed on a fresh clone of bd6f1e2d, with 7,774 tests in 23 minutes. Only the journal has changed since. The run before it, beside other work, had four failures: a lint, [a test that needed a lucky seed](bugs/planted-epoch-bug-needed-a-lucky-seed.md), [a time-out in the bank storm](bugs/dropped-key-read-stops-a-chain.md), and a 503 in `SmallHeapTest`. That last one was not traced. It passed twice on cores of its own, and in the final run.
+- **72 of the 78 scripts** that 0.4.0's testers left exit with 0. Each ran once, 27 of them before the last fixes of readiness and of a site's guesses. `archive/restore-of-a-type-resets-unchanged-objects` ran as its copy here. `waits/restarted-host-is-swamped-beside-an-idle-standby` now has a wait of 2.8 s, where it had 21.
 - **[The stricter check from outside](outside-runs.md#the-stricter-check-after-the-work-on-speed)** kept every promise with `--faults known` at adae9137. The longest owed wait was 6.9 s, and the longest of any kind 22.4 s, after all nodes were killed.
+
+These six still show their bugs:
+
+| Script | What it showed |
+|---|---|
+| `limits/many-senders-to-one-receiver-hold-up-their-hosts` | An unrelated message waited 62 s, on four cores beside other scripts. The wait was not traced |
+| `limits/turn-that-takes-entries-one-by-one-is-quarantined`, `limits/queue-slows-with-every-entry-that-has-passed` | Their objects are quarantined |
+| `connect/kept-rooms-end-each-other-below-their-limits`, and the two of tldraw's photos | Sockets are closed again and again |
 
 ## The speed
 
 | | |
 |---|---|
-| [On one machine](speed-beside-0.4.0.md) | A write through a site waits 7.5 ms above its floor, where it waited 12.8. `peak` is no worse. A frozen region is back after 6.7 to 7.9 s, and a frozen host after 3.9 to 4.8 s, which **both miss their targets.** The host may be a little slower than under 0.4.0 |
+| [On one machine](speed-beside-0.4.0.md) | A write through a site waits 7.5 ms above its floor, where it waited 12.8. `peak` is no worse. A frozen region is back after 6.7 to 7.9 s, and a frozen host after 3.9 to 4.8 s, which **both miss their targets.** Three later quiet runs of the host took 3.8 to 3.9 s |
 | [At full size](full-size-again.md) | **No target was met, and there is no verdict.** The machines of the sites were full under both versions. A witness saw the 10 s broken, for 13.4 s. The leads do follow the heirs after 2 s, where they took up to 18. The room, and a gateway or site that freezes alone, were not run |
 
-The next run at full size needs seven cores for each machine of sites, and about 45 minutes. Before it, find out why heirs that are short of cores took their objects more slowly than under 0.4.0. The run held 291 core-hours, and the comparisons on one machine took 43.
+The next run at full size needs seven cores for each machine of sites, and about 45 minutes. Before it, find out why heirs that are short of cores took their objects more slowly than under 0.4.0. The run held 291 core-hours, and the comparisons on one machine took about 50.
 
 ## What the testers found
 

@@ -20,7 +20,7 @@ The worst of three runs counts.
 
 - **The survivors' cores.** [Their compilers take five of the 24](what-a-takeover-costs.md#where-the-time-goes-now) for the seconds that count. Two designs were measured against that: fewer commits for each takeover, which is kept, and tighter pacing, which gained nothing.
 - **The clients' queue follows from that.** In a region's loss, 141,000 of the 167,000 first writes waited for a connection, for 4.1 to 4.4 s at the median. Once they had one they took 0.45 to 0.64 s, where 0.15 is the floor. Under 0.4.0 it was 0.56 to 0.82 s.
-- **A host's loss may have become a little slower.** In the two quiet pairs, half of the objects were back 0.15 and 0.23 s later than under 0.4.0. The full size points [the same way](full-size-again.md#what-the-faults-still-show). The cause is not known. The links of hosts and stores are now read at once, which costs more where cores are short, so that is where to look first.
+- **A host's loss has not clearly changed.** In the two quiet pairs above, half of the objects were back 0.15 and 0.23 s later than under 0.4.0. So four more pairs compared `a24f3ed5`, from before the work on speed, with `bd6f1e2d`. The last object was back after 4.45\*; 4.37; 4.15; 4.05 s before, and 4.58\*; 3.93; 3.81; 3.81 s after. The others' p99 was 833\*; 456; 404; 428 ms, and 658\*; 466; 363; 365. The starred pair lost 3 to 4% to the hypervisor. So the work on speed has not slowed it on one machine, and its three quiet runs there meet both targets. That does not explain [the full size](full-size-again.md#what-the-faults-still-show), where the heirs were short of cores.
 
 ## What the changes cost
 
