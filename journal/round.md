@@ -32,14 +32,14 @@ No tester lost an acknowledged write from a running cluster.
 | Testers of | New bugs | What became of them |
 |---|--:|---|
 | 0.4.0's core | 2 | Open: [answers end the caller's node](bugs/answers-to-calls-end-the-callers-node.md), and [an overload of calling turns](bugs/overload-of-calling-turns-serves-nobody.md) |
-| 0.4.0's clients and deploys | 11 | Eight are mended. Open: [a first migration](bugs/first-migration-runs-anew-at-every-read.md), which is a wrong answer, [a slow reader](bugs/steady-slow-reader-of-a-stream-is-cut-off.md), and [a client's clock](bugs/client-blames-its-clock-for-a-long-stream.md) |
+| 0.4.0's clients and deploys | 11 | Nine are mended. Open: [a slow reader](bugs/steady-slow-reader-of-a-stream-is-cut-off.md), and [a client's clock](bugs/client-blames-its-clock-for-a-long-stream.md) |
 | 0.4.0's operator's tools | 7 | Mended |
 | The fixes of objects, rooms and deploys | 9 | Mended. The fixes had caused seven. The worst closed every editor of a Yjs room 5 s after any deletion |
 | The fixes of the history and erasure | 6 | Mended. The fixes had caused five. The worst wrote an archive in mid-upgrade that 0.4.0 could not read |
 | The fixes of storage, credentials and outages | 0 | Two sentences of the manual were wrong |
 | A record against the promises | 4 | Mended. One was that archive again |
 | The fixes of those fixes | 7 | Mended. The two of async timers have had no tester since |
-| The later fixes of SQL, alarms and deploys | 6 | Three are mended, and one partly. Two went with [a fix that was undone](bugs/overridden-initializer-is-believed.md) |
+| The later fixes of SQL, alarms and deploys | 6 | Three are mended, and one partly. Two were of [a fix that was undone](bugs/overridden-initializer-is-believed.md), whose older bug is open again |
 | The later fixes of imports, erasure and restores | 10 | Seven are mended, one partly, and two are open |
 | The fixes of those 16 | 3 | Two went with that fix. The worse kept an upgraded cluster from serving at all. [One is open](bugs/long-merge-step-counts-as-a-change.md) |
 | The quicker failover | 2 | One, which the work had caused, is mended. [The other](bugs/stop-just-after-7-s-of-a-loss-strands-shards.md) is open, and 0.4.0 has it too |
