@@ -4,7 +4,7 @@
 
   <groupId>io.tenure</groupId>
   <artifactId>tenure-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Tenure</name>
   <description>Named objects with durable state, and exactly one live instance of each.</description>

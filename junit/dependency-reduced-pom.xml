@@ -3,7 +3,7 @@
   <parent>
     <artifactId>tenure-parent</artifactId>
     <groupId>io.tenure</groupId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <modelVersion>4.0.0</modelVersion>
   <artifactId>tenure-junit</artifactId>
