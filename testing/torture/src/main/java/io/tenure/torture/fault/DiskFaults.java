@@ -4,14 +4,18 @@ import io.tenure.testkit.Patience;
 import io.tenure.torture.cluster.Cluster;
 import io.tenure.torture.cluster.Node;
 import io.tenure.torture.cluster.Shim;
+import io.tenure.torture.load.Edge;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** Disks that are slow, that fail, and that lose what they held. */
 record DiskFaults(Stage stage, Cluster cluster) {
   private static final int LEAST_MILLIS = 7000;
+  private static final Duration SLOW_SYNC = Duration.ofMillis(300);
+  private static final int MOST_ATTEMPTS = 5;
 
   Trouble delaySyncs(Node victim, Duration delay) {
     stage.recorder().note("each sync of " + victim + " takes " + delay.toMillis() + " ms");
@@ -102,8 +106,12 @@ record DiskFaults(Stage stage, Cluster cluster) {
 
   /** Syncs are slowed first, so that an answer given before its sync would surely be lost. */
   void cutPowerEverywhere() {
-    cluster.nodes().forEach(node -> node.shim().delaySyncs(Duration.ofMillis(300)));
+    delayAllSyncs(SLOW_SYNC);
     stage.pause(1000, 2500);
+    for (int attempt = 1; !hangSyncsAmidWrites() && attempt < MOST_ATTEMPTS; attempt++) {
+      stage.recorder().note("  the load has paused, so the syncs go on");
+      delayAllSyncs(SLOW_SYNC);
+    }
     cluster.kill(cluster.nodes());
     long lostBytes = 0;
     for (Node node : cluster.nodes()) {
@@ -112,6 +120,43 @@ record DiskFaults(Stage stage, Cluster cluster) {
     }
     stage.recorder().note("power fails everywhere, and " + lostBytes + " unsynced bytes are lost");
     cluster.nodes().forEach(Node::start);
+  }
+
+  /**
+   * From then on the disks stay as they are, however late the cut comes. Returns false if this
+   * process has paused meanwhile: it carries the load and the network, so the nodes may have saved
+   * all that they had, and a cut would show nothing.
+   */
+  private boolean hangSyncsAmidWrites() {
+    var steps = new Steps();
+    long fromMicros = stage.recorder().nowMicros();
+    List<Edge> edges = Cluster.edgesAmong(cluster.nodes());
+    steps.await(Duration.ofSeconds(20), () -> stage.probes().allServedSince(fromMicros, edges));
+    delayAllSyncs(Patience.LIMIT);
+    steps.await(Duration.ofSeconds(1), () -> false);
+    return !steps.hasPaused;
+  }
+
+  /** Waits in short steps, to notice a pause of this process. */
+  private static final class Steps {
+    private static final Duration STEP = Duration.ofMillis(20);
+    private static final Duration PAUSE = Duration.ofMillis(300);
+
+    private long lastNanos = System.nanoTime();
+    boolean hasPaused;
+
+    void await(Duration limit, BooleanSupplier condition) {
+      for (long left = limit.dividedBy(STEP); left > 0 && !condition.getAsBoolean(); left--) {
+        Patience.letPass(STEP);
+        long nowNanos = System.nanoTime();
+        hasPaused |= nowNanos - lastNanos > PAUSE.toNanos();
+        lastNanos = nowNanos;
+      }
+    }
+  }
+
+  private void delayAllSyncs(Duration delay) {
+    cluster.nodes().forEach(node -> node.shim().delaySyncs(delay));
   }
 
   private static String condition(Node node) {
