@@ -29,7 +29,7 @@ These give a wrong answer, or keep data that should be gone:
 | An edited Java value without notes is read by Jackson, which can drop ignored members, and a part whose type is not declared becomes what its JSON looks like | Keep the notes, or export again | `ImportedFieldTest` |
 | [Edited values lose some further parts](bugs/edited-values-lose-more-parts.md), such as the order of an `EnumSet` | Change such values by a method | `EditedJavaValueTest` |
 | [Some erasing counts as a change](bugs/long-merge-step-counts-as-a-change.md) for `restore --type` and a repeated import | Restore objects by name | `third-fixes/long-merge-step-counts-as-a-change` |
-| By reading, a kept instance's turn is saved without unawaited work if a module keeps Node's loop going by other means than `setInterval` | Await all work | None |
+| By reading, a kept instance's turn is saved without unawaited work if a module [keeps a socket or a worker thread open](bugs/turn-is-saved-before-unreported-work.md) | Await all work | None |
 | `erase --id` purges again if its edge died just after ordering the purge | Check an erasure before the name is used again | `RepeatedErasureTest` |
 | An erased object's key stays as text [if it has 43 characters](bugs/erase-keeps-a-key-of-43-characters.md), if an early release stored it in quotes or capitals, or, by reading, if the object moves during its purge | Keep personal data out of keys | `ScrubTest` shows the first two |
 | `restore --object` compares no SQL migrations with the code, and no shapes during the upgrade. `dev` can misread what is first written during a deploy. Code that drops a migration and has exactly the former type passes for a rollback. Calls between objects have no recorded shape | Run `check-values` | None |
@@ -130,6 +130,7 @@ None of these loses a write or gives a wrong answer.
 | A large direct message or raw broadcast goes to a gateway [once for each lane behind it](gateways.md#a-testers-runs). Beyond 128 MiB in all, that gateway's rooms subscribe again, and their raw sockets close | Emit large data as an event | None |
 | A steady, slow reader of a stream [is cut off](bugs/steady-slow-reader-of-a-stream-is-cut-off.md) | Read ahead | `programs/steady-slow-reader-of-a-stream-is-cut-off` |
 | A client [blames its clock](bugs/client-blames-its-clock-for-a-long-stream.md) for a repeated stream | Use a plain HTTP client | `programs/client-blames-its-clock-for-a-long-stream` |
+| A constructor's timer that writes or sets another [fails an async read](bugs/constructors-interval-fails-a-read.md) | Call another method first | `module-timers.test.ts` |
 | A streamed response stays open while its effect's `onEffect` keeps throwing | Mend the hook | None |
 | [A busy room stays at a late gateway](bugs/busy-room-stays-at-a-late-gateway.md) | Drain that gateway | `late-hosts/busy-room-stays-at-a-late-gateway` |
 | A restore, and a move or backup of very small rows, [run at only 16 to 31 MiB/s](pipelined-transfer.md#what-limits-the-rate) on four or five shared cores | Allow for that time | None |

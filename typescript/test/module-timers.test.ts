@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
 import { setUpTenure } from "tenure-objects/testing";
-import type { Hasher } from "./ticking/src/index.js";
+import type { ChainedGame, Game, Hasher, Neighbour, Packer } from "./ticking/src/index.js";
 
 const tenure = setUpTenure({ folder: "test/ticking" });
 
@@ -27,3 +27,45 @@ test.each(["compileInATimer", "hashInATimerBesideALoop"] as const)(
     }
   },
 );
+
+test.each(["gzip", "wasm"] as const)("a turn lasts until its %s is done", async (work) => {
+  const packer = tenure.object<Packer>("packer", work);
+  await packer.call("open");
+
+  await packer.call("leave", { work });
+
+  expect(await packer.call("halves")).toBe(2);
+});
+
+test.each([
+  { writes: true, calls: 1 },
+  { writes: false, calls: 2 },
+])("no later turn saves the work of a refused one (%o)", async ({ writes, calls }) => {
+  const packer = tenure.object<Packer>("packer", "x");
+  await packer.call("halvesAndCalls");
+
+  await expect(packer.call("hashBesideARefusal", { writes })).rejects.toThrow("no");
+
+  expect(await packer.call("halvesAndCalls")).toEqual([0, calls]);
+});
+
+test("a constructor's interval does not fail the read within which it ticks", async () => {
+  expect(await tenure.object<Game>("game", "x").call("awaitTicks")).toBe(true);
+});
+
+test.fails("a constructor's chain of timers does not fail a read_expectedToFail", async () => {
+  expect(await tenure.object<ChainedGame>("chained-game", "x").call("pause")).toBe(true);
+});
+
+test("a timer that a module sets during a turn does not fail it", async () => {
+  await expect(tenure.object<Neighbour>("neighbour", "x").call("startLogging")).resolves.toBe(
+    "done",
+  );
+});
+
+test("a timer that one object has left does not fail another's turn", async () => {
+  await tenure.runsPerTurn(1);
+  await tenure.object<Neighbour>("neighbour", "x").call("leaveABranch");
+
+  await expect(tenure.object<Neighbour>("neighbour", "y").call("letItGoOn")).resolves.toBe("done");
+});

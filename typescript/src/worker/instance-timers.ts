@@ -98,7 +98,10 @@ export class InstanceTimers {
   run(number: number): void {
     const timer = waiting.get(number);
     if (timer) {
-      if (timer.repeats) {
+      if (timer.repeats && this.#ofConstructor.has(timer) && !this.#changed.has(timer)) {
+        // The host has it already, and a turn that only reads could not set it again.
+        this.#arm(timer);
+      } else if (timer.repeats) {
         this.start(timer);
       } else {
         this.stop(timer);
@@ -118,13 +121,9 @@ export class InstanceTimers {
     }
   }
 
-  isInAsyncCallback(): boolean {
-    return this.#isInCallback && this.#unfinished.size > 0;
-  }
-
   /** Undefined unless this turn runs an async callback. It settles when that ends or sets a timer. */
   callbackPaused(): Promise<void> | undefined {
-    return this.isInAsyncCallback()
+    return this.#isInCallback && this.#unfinished.size > 0
       ? new Promise((resolve) => (this.#onPause = resolve))
       : undefined;
   }

@@ -8,7 +8,9 @@
 import { setImmediate } from "node:timers";
 import { createHook } from "node:async_hooks";
 import { setInLeftover } from "./guard.js";
+import * as moduleTimers from "./module-timers.js";
 import { turns } from "./running.js";
+import { isUnreportedWorkUnderWay } from "./unreported-work.js";
 
 const TIMERS = ["Timeout", "Immediate"];
 
@@ -19,6 +21,7 @@ interface TimeoutFields {
 
 let isWatching = false;
 let timeouts: NodeJS.Timeout[] = [];
+let ofEndedTurns: (NodeJS.Timeout & Partial<TimeoutFields>)[] = [];
 const immediates: NodeJS.Immediate[] = [];
 let hasOpenedOthers = false;
 let usualResources = 0;
@@ -55,20 +58,36 @@ export function trackLeftovers(): void {
   createHook({
     before: noteCallback,
     init(_id, kind, _trigger, resource) {
-      if (!isWatching || kind === "PROMISE" || kind === "TickObject" || kind === "Microtask") {
+      if (kind === "Timeout") {
+        noteTimeout(resource as NodeJS.Timeout);
+      } else if (!isWatching || kind === "PROMISE" || kind === "TickObject") {
         return;
-      } else if (kind === "Timeout") {
-        timeouts.push(resource as NodeJS.Timeout);
       } else if (kind === "Immediate") {
-        immediates.push(resource as NodeJS.Immediate);
-      } else {
+        if (turns.getStore()?.isOver === false) {
+          immediates.push(resource as NodeJS.Immediate);
+        }
+      } else if (kind !== "Microtask") {
         hasOpenedOthers = true;
       }
     },
   }).enable();
 }
 
-/** Whatever is started while this is true belongs to the running turn. */
+/** A timer belongs to the code that has set it, whichever turn is running then. */
+function noteTimeout(timeout: NodeJS.Timeout): void {
+  const turn = turns.getStore();
+  if (!turn || turn.isOver) {
+    hasKeptTimer = true;
+    moduleTimers.note(timeout);
+    if (turn) {
+      ofEndedTurns.push(timeout);
+    }
+  } else if (isWatching) {
+    timeouts.push(timeout);
+  }
+}
+
+/** What the running turn's code starts while this is true must end with that turn. */
 export function watchForLeftovers(watches: boolean): void {
   isWatching = watches;
 }
@@ -124,7 +143,7 @@ export function hasEverKeptTimer(): boolean {
 
 /** Whether the turn has started work beside its promises and timers, as in Node's thread pool. */
 export function hasStartedOtherWork(): boolean {
-  return hasOpenedOthers;
+  return hasOpenedOthers || isUnreportedWorkUnderWay();
 }
 
 /** Whether nothing but such work keeps Node's event loop going. */
@@ -133,9 +152,12 @@ export function isLoopOtherwiseIdle(): boolean {
   return lasting.length === 0;
 }
 
-/** Whether the turn has left something open that only the end of the process would close. */
+/** Whether any turn has left something open that only the end of the process would close. */
 export function hasLeftSomethingOpen(): boolean {
-  const hasLeft = hasOpenedOthers && countResources() > usualResources;
+  const hasLeft =
+    (hasOpenedOthers && countResources() > usualResources) ||
+    ofEndedTurns.some((timeout) => timeout.hasRef() && !timeout._destroyed);
   hasOpenedOthers = false;
+  ofEndedTurns = [];
   return hasLeft;
 }

@@ -9,11 +9,12 @@ import { quit, toHost } from "./frames.js";
 import { guardProcess } from "./guard.js";
 import { replaceTimerFunctions } from "./instance-timers.js";
 import { watchForMissingFiles } from "./missing-files.js";
-import { noteModuleIntervals } from "./module-intervals.js";
+import { noteTimersOfLoading } from "./module-timers.js";
 import { types } from "./registry.js";
 import { turns } from "./running.js";
 import { offerSiteMark } from "./sites.js";
 import { forbidFetch, printInTurn, serveTurns } from "./turn-server.js";
+import { countUnreportedWork } from "./unreported-work.js";
 import { adaptWebClassesOnFirstUse } from "./web.js";
 
 const [role, hostPid] = process.argv.slice(-2);
@@ -22,7 +23,8 @@ Error.stackTraceLimit = 30;
 offerSiteMark();
 if (role === "turns") {
   forbidFetch();
-  noteModuleIntervals();
+  noteTimersOfLoading();
+  countUnreportedWork();
   replaceTimerFunctions();
   adaptWebClassesOnFirstUse();
 }

@@ -2,7 +2,7 @@
 // runs then.
 
 import { clearInterval, setImmediate, setInterval } from "node:timers";
-import { Violation } from "../errors.js";
+import { Rejected, Violation } from "../errors.js";
 import { toSentOrBytes } from "../values/encode.js";
 import { requireKnownHooks } from "./agreement.js";
 import { argumentsOf } from "./arguments.js";
@@ -14,7 +14,7 @@ import { isBloated, setInLeftover } from "./guard.js";
 import { InstanceTimers } from "./instance-timers.js";
 import { dropLastingInstances, type Kept, KeptInstances, lastingInstances } from "./instances.js";
 import * as leftovers from "./leftovers.js";
-import * as moduleIntervals from "./module-intervals.js";
+import * as moduleTimers from "./module-timers.js";
 import { argumentsFor, carryOut, isPromise, methodIn } from "./orders.js";
 import { noteLoweredFields } from "./private-fields.js";
 import { types } from "./registry.js";
@@ -34,6 +34,8 @@ interface Run {
   isDisturbed?: boolean;
   /** Its method has returned, and it lasts until the work that its code has started is done. */
   hasReturned?: boolean;
+  /** It fails the turn once that work is done. */
+  rejection?: Rejected;
   fieldsBefore?: FieldSnapshot;
   hurrying?: NodeJS.Timeout;
 }
@@ -42,7 +44,7 @@ const instances = new KeptInstances();
 let running: Run | undefined;
 
 export function serveTurns(): void {
-  moduleIntervals.stopNotingIntervals();
+  moduleTimers.endLoading();
   leftovers.trackLeftovers();
   skipWaitsOfFailedRuns();
   process.on("uncaughtException", strayError);
@@ -198,7 +200,7 @@ function settle(run: Run, result: unknown): void {
 
 /** A kept instance's library may go on in promises that nobody awaits, so those are its turn's. */
 function succeed(run: Run): void {
-  if (run.turn.owner.timers) {
+  if (run.turn.isOpen && run.turn.owner.timers) {
     leftovers.watchForLeftovers(false);
     setImmediate(closeOnceIdle, run);
     leftovers.watchForLeftovers(true);
@@ -213,25 +215,19 @@ function succeed(run: Run): void {
  */
 function closeOnceIdle(run: Run): void {
   const timers = run.turn.owner.timers!;
+  if (!run.turn.isOpen) {
+    return;
+  }
   timers.endAwaiting();
   if (!leftovers.hasStartedOtherWork()) {
-    // A callback may await work of the engine's own, which Node does not report.
-    (timers.isInAsyncCallback() ? closeOnceOnlyIntervalsRun : close)(run);
-  } else if (leftovers.isLoopOtherwiseIdle()) {
-    run.hasReturned = true;
-  } else {
-    const pause = timers.callbackPaused();
-    if (pause) {
-      void pause.then(() => succeed(run));
-    } else {
-      closeOnceOnlyIntervalsRun(run);
-    }
+    close(run);
+    return;
   }
-}
-
-function closeOnceOnlyIntervalsRun(run: Run): void {
-  if (run.turn.isOpen) {
-    moduleIntervals.setModuleIntervalsAside();
+  const pause = leftovers.isLoopOtherwiseIdle() ? undefined : timers.callbackPaused();
+  if (pause) {
+    void pause.then(() => succeed(run));
+  } else {
+    moduleTimers.setAllAside();
     run.hasReturned = leftovers.isLoopOtherwiseIdle();
     if (!run.hasReturned) {
       close(run);
@@ -249,9 +245,16 @@ function respond(run: Run, response: unknown): void {
     .catch((error: unknown) => fail(run, error));
 }
 
+/** A kept instance may outlive a rejection, and the turn's other work would then go on in the next. */
 function fail(run: Run, error: unknown): void {
-  run.turn.fail(error);
-  close(run);
+  const { turn } = run;
+  if (error instanceof Rejected && turn.owner.timers && turn.isOpen && !turn.failure) {
+    run.rejection ??= error;
+    succeed(run);
+  } else {
+    turn.fail(error);
+    close(run);
+  }
 }
 
 /**
@@ -279,9 +282,12 @@ function skipWaitsOfFailedRuns(): void {
 /** The host hears of the end only after the promises that are due, so their time is the turn's. */
 function close(run: Run): void {
   if (run.turn.isOpen) {
+    if (run.rejection) {
+      run.turn.fail(run.rejection);
+    }
     reportOnInstance(run);
     run.turn.isOpen = false;
-    moduleIntervals.restoreModuleIntervals();
+    moduleTimers.restore();
     clearInterval(run.hurrying);
     run.isDisturbed = run.hasKeptInstance && run.turn.owner.isSpoiled === true;
     leftovers.cancelTimeoutsSoon();
