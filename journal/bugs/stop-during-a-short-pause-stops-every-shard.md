@@ -31,7 +31,7 @@ We also weighed letting a repeat b's last term and log end to b's gate, in place
 The threshold only chooses between two waits. Neither loses a write.
 
 - **The third had been silent for 7 s or more, and returns while the stopped replica is away.** The group waits for the stopped one. d105f5d5 went on, if the third had not restarted and had been silent for under 45 s.
-- **The third was lost less than 7 s before the stop.** The restarted replica waits for it, as on d105f5d5. A leader counts from its own election, so a change of leader adds to those 7 s.
+- **The third was lost less than 7 s before the stop.** The restarted replica waits for it, as on d105f5d5.
 
 ## Why it is not fixed
 

@@ -1,10 +1,10 @@
-# A stop just over 7 s after a loss strands shards
+# A stop just over 7 s after a loss stranded shards
 
-This is open, and 0.4.0 has it too. It loses no write.
+0.4.0 has this too. It lost no write.
 
 - **Found by** a tester.
-- **How it shows:** Region a dies, and b gets SIGTERM 7.2 s later and is restarted. Shards that a led do not go on with two voters, and so [wait for a](stop-during-a-short-pause-stops-every-shard.md#what-is-open). The manual promises that 7 s were enough.
-- **Cause:** `SilentVoters` begins to count a dead leader's silence only when its successor is elected, about 1.4 s late. A leader tells its followers of an absence only after 1 s, so a [stand-in](../leads-at-the-refuge.md) that takes over sooner begins the count again. The tester put that at a further 0.6 s, which is new in this release. By reading, `--shrink-after` is late by as much.
-- **Measured:** With a stop after 7.2 s, this release and 0.4.0 both stranded shards. After 8.5 s and after 9.5 s neither did, in one run each, although a lead had gone to its refuge.
-- **Why it is not fixed:** It was found just before the release. A follower could count from when it last heard its leader, but that changes when every group drops a voter.
-- **Tests:** `SilentVotersTest.theLeaderIsLost_itsSilenceCountsFromTheLoss_expectedToFail` shows the first delay, and `checks/defects/failover/stop-just-after-7-s-of-a-loss-strands-shards.js` the wait.
+- **How it showed:** Region a died, and b got SIGTERM 7.2 s later and was restarted. Shards that a had led did not go on with two voters, and so [waited for a](stop-during-a-short-pause-stops-every-shard.md#what-is-open). The manual promises that 7 s are enough.
+- **Cause:** Three delays added up. `SilentVoters` began to count a dead leader's silence only when its successor was elected, about 1.4 s late. A [stand-in](../leads-at-the-refuge.md) that took over before it had been told of the absence began again. And the silence was judged at the last tick before the stop, which is up to 0.3 s earlier.
+- **Fix:** Each follower notes when its leader last called, and counts from there once another leads. An election counts for three time-outs at most, since a follower that has been alone for longer may itself have been cut off. The silence is judged at the tick that learns of the stop.
+- **Cost:** A lost leader also loses its vote about 1.4 s sooner under `--shrink-after`, as the manual says. A pause that began a few tenths under 7 s before a stop can pass for 7 s. No message and no rule of the gate has changed.
+- **Tests:** `SilentVotersTest`, and `checks/defects/failover/stop-just-after-7-s-of-a-loss-strands-shards.js`.

@@ -97,7 +97,7 @@ public final class Planner {
     map.getGroupsBuilderList().forEach(ReplicaNumbers::update);
     distances.note(map, census);
     Silences.note(map, census, policy.repairAfter());
-    stuck.note(census);
+    stuck.note(map, census);
     stuck
         .nodesWithFailed(present.getGroupsList())
         .forEach(it -> stalls.shun(it, census.nowNanos()));

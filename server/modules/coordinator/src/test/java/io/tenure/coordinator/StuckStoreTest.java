@@ -19,9 +19,10 @@ import org.junit.jupiter.api.Test;
 /** A shard on a1, b1 and c1, some of whose replicas are stuck. c2 is spare, and a9 is a host. */
 class StuckStoreTest {
   private static final List<String> MEMBERS = List.of("a1", "b1", "c1");
+  private static final Policy POLICY = new Policy(3, 1, 1, Duration.ofSeconds(60));
 
-  private final Planner planner = new Planner(new Policy(3, 1, 1, Duration.ofSeconds(60)));
-  private final Census census = new Census(0);
+  private Planner planner = new Planner(POLICY);
+  private Census census = new Census(0);
   private final List<String> running = new ArrayList<>(List.of("a1", "b1", "c1", "c2"));
   private boolean isLed = true;
   private ClusterMap map =
@@ -54,6 +55,35 @@ class StuckStoreTest {
     run(10, "c1");
 
     assertThat(group().getMembersList()).containsExactlyInAnyOrder("a1", "b1", "c2");
+  }
+
+  @Test
+  void theLeadKeepsMoving_aStuckReplicaIsStillReplaced() {
+    runUnderLeaders(3);
+    assertThat(group().getRevision()).isZero();
+
+    runUnderLeaders(2);
+
+    assertThat(group().getMembersList()).containsExactlyInAnyOrder("a1", "b1", "c2");
+  }
+
+  @Test
+  void aStuckReplicaHasRecovered_theNextLeaderCountsAfresh() {
+    run(50, "c1");
+    run(205);
+    assertThat(map.getStuckReplicasList()).isEmpty();
+
+    runUnderLeaders(3);
+
+    assertThat(group().getRevision()).isZero();
+  }
+
+  private void runUnderLeaders(int count) {
+    for (int i = 0; i < count; i++) {
+      planner = new Planner(POLICY);
+      census = new Census(census.nowNanos());
+      run(19, "c1");
+    }
   }
 
   @Test

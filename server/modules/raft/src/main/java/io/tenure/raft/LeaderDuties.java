@@ -70,8 +70,10 @@ final class LeaderDuties {
 
   private long confirmedRevision;
 
-  /** The last time at which no voter was known to be stopping. */
-  private long beforeStopNanos;
+  /** When it learned that a voter is stopping, or else its last tick. */
+  private long stopNoticedNanos;
+
+  private boolean wasAnyStopping;
 
   /** A leader with an old map could undo a move, or add a newcomer that has been retired. */
   private boolean isMapOutdated;
@@ -92,7 +94,7 @@ final class LeaderDuties {
     this.learners = new LearnerReplication(engine);
     idleUntilNanos = nowNanos;
     stuckSinceNanos = nowNanos;
-    beforeStopNanos = nowNanos;
+    stopNoticedNanos = nowNanos;
   }
 
   long term() {
@@ -161,9 +163,12 @@ final class LeaderDuties {
       engine.errands.keepRunning();
     }
     silence.tick(peersAmong(own.voters()), nowNanos);
-    if (own.voters().stream().noneMatch(it -> orderlyStop.isStopping(it, nowNanos))) {
-      beforeStopNanos = nowNanos;
+    boolean isAnyStopping =
+        own.voters().stream().anyMatch(it -> orderlyStop.isStopping(it, nowNanos));
+    if (!isAnyStopping || !wasAnyStopping) {
+      stopNoticedNanos = nowNanos;
     }
+    wasAnyStopping = isAnyStopping;
     List<ReplicaId> aim = engine.raft.changingTo().orElse(null);
     List<ReplicaId> voters = engine.settledVoters();
     if (checkQuorum.hasLost(nodesOf(own.voters()), nowNanos)
@@ -361,7 +366,7 @@ final class LeaderDuties {
   /** The two voters to go on with, if one of them is about to restart and the third seems lost. */
   private Optional<List<ReplicaId>> survivorsBeforeStop(
       Placement placement, List<ReplicaId> voters, long nowNanos) {
-    long silentNanos = SHRINK_BEFORE_STOP_NANOS + (nowNanos - beforeStopNanos);
+    long silentNanos = SHRINK_BEFORE_STOP_NANOS + (nowNanos - stopNoticedNanos);
     return TwoVoters.survivors(voters, silence.silentFor(silentNanos), placement.wantedVoters())
         .filter(two -> two.stream().filter(it -> orderlyStop.isStopping(it, nowNanos)).count() == 1)
         .filter(two -> peers.isWitness(peersAmong(two).getFirst(), nowNanos))

@@ -103,7 +103,7 @@ final class RunningReplica {
     this.loneSurvivor = new LoneSurvivor(context.self());
     this.forgetfulPair = new ForgetfulPair(context.self());
     this.orderlyStop = new OrderlyStop(context.self());
-    this.silence = new SilentVoters(context.loop().nanoTime());
+    this.silence = new SilentVoters(engine.electionNanos, context.loop().nanoTime());
     this.probedNanos = context.loop().nanoTime() - PROBE_EVERY_NANOS;
     engine.proposals.onStandIn = () -> engine.execute(this::standInNamed);
   }
@@ -131,6 +131,9 @@ final class RunningReplica {
           engine.links.putOff(sender, message.getCall());
         } else {
           voter.called(sender, message.getCall());
+          if (engine.raft.follows(sender, message.getCall().getTerm())) {
+            silence.followed(sender, engine.nanoTime());
+          }
         }
       }
       case REPLY -> {

@@ -15,7 +15,7 @@ import java.util.TreeMap;
  */
 public final class Silences {
   /** Each step is a new version of the map, and a new leader loses at most one. */
-  private static final long STEP_SECONDS = 15;
+  static final long STEP_SECONDS = 15;
 
   private Silences() {}
 

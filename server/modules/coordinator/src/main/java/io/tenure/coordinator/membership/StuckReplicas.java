@@ -1,10 +1,17 @@
 package io.tenure.coordinator.membership;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.GroupOrBuilder;
 import io.tenure.wire.ReplicaTrouble;
 import io.tenure.wire.Report;
+import io.tenure.wire.StuckReplica;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -41,12 +48,20 @@ public final class StuckReplicas {
     this.repairAfter = repairAfter;
   }
 
-  /** To be called before each plan. A new census begins the count afresh. */
-  public void note(Census latest) {
+  /** To be called before each plan. A new census goes on from the counts in the map. */
+  public void note(ClusterMap.Builder map, Census latest) {
+    Map<Replica, Long> mappedNanos = new HashMap<>();
+    for (StuckReplica it : map.getStuckReplicasList()) {
+      mappedNanos.put(new Replica(it.getGroup(), it.getNode()), SECONDS.toNanos(it.getSeconds()));
+    }
     if (latest.equals(census)) {
       count(latest.nowNanos() - notedNanos);
     } else {
       stuckNanos.clear();
+      stuckNanos.putAll(mappedNanos);
+    }
+    if (map.getFormat() >= Formats.SIXTH && isStepDue(mappedNanos)) {
+      saveCounts(map);
     }
     census = latest;
     notedNanos = census.nowNanos();
@@ -64,6 +79,26 @@ public final class StuckReplicas {
         }
       }
     }
+  }
+
+  private boolean isStepDue(Map<Replica, Long> mappedNanos) {
+    return !stuckNanos.keySet().containsAll(mappedNanos.keySet())
+        || stuckNanos.entrySet().stream()
+            .map(it -> it.getValue() - mappedNanos.getOrDefault(it.getKey(), 0L))
+            .anyMatch(change -> Math.abs(change) >= SECONDS.toNanos(Silences.STEP_SECONDS));
+  }
+
+  private void saveCounts(ClusterMap.Builder map) {
+    map.clearStuckReplicas();
+    stuckNanos.keySet().stream()
+        .filter(it -> stuckNanos.get(it) >= SECONDS.toNanos(Silences.STEP_SECONDS))
+        .sorted(Comparator.comparingInt(Replica::group).thenComparing(Replica::node))
+        .forEach(
+            it ->
+                map.addStuckReplicasBuilder()
+                    .setGroup(it.group())
+                    .setNode(it.node())
+                    .setSeconds(NANOSECONDS.toSeconds(stuckNanos.get(it))));
   }
 
   /** The count is capped, so that a long outage is not held against a replica for even longer. */

@@ -13,8 +13,8 @@ import java.util.Map;
  * starts the count again, so a voter that is slow, refilling or held back by its gate is never
  * silent. One whose disk takes no writes is.
  *
- * <p>A leader tells its followers of the voters that it misses, and they go on counting. So a new
- * leader does not start the wait afresh.
+ * <p>A leader tells its followers of the voters that it misses, and they go on counting. They also
+ * know when they last heard the leader itself. So a new leader starts no wait afresh.
  *
  * <p>Only availability depends on this, never safety. It reads no clock.
  */
@@ -25,17 +25,30 @@ public final class SilentVoters {
   /** A leader that has gone on for so long without naming a missing voter misses none. */
   private static final long TOLD_AGAIN_WITHIN_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /**
+   * A follower that has had no leader for more time-outs may have been the one that was cut off.
+   */
+  private static final int TIMEOUTS_OF_LONGEST_ELECTION = 3;
+
+  private final long longestElectionNanos;
   private final Map<ReplicaId, Long> silentNanos = new HashMap<>();
   private long tickedNanos;
   private long toldNanos;
 
-  public SilentVoters(long nowNanos) {
+  /** The leader that this replica last followed. Null if it has led since, or has followed none. */
+  private ReplicaId leader;
+
+  private long followedNanos;
+
+  public SilentVoters(long electionNanos, long nowNanos) {
+    longestElectionNanos = TIMEOUTS_OF_LONGEST_ELECTION * electionNanos;
     tickedNanos = nowNanos;
     toldNanos = nowNanos;
   }
 
   /** For a leader. The peers are the other voters. */
   public void tick(List<ReplicaId> peers, long nowNanos) {
+    changeLeader(null, nowNanos);
     silentNanos.keySet().retainAll(peers);
     peers.forEach(peer -> silentNanos.putIfAbsent(peer, 0L));
     countUpTo(nowNanos);
@@ -51,6 +64,25 @@ public final class SilentVoters {
       tickedNanos = nowNanos;
     }
     countUpTo(nowNanos);
+  }
+
+  /** For a follower, whenever its leader calls. */
+  public void followed(ReplicaId caller, long nowNanos) {
+    if (!caller.equals(leader)) {
+      changeLeader(caller, nowNanos);
+      silentNanos.remove(caller);
+    }
+    followedNanos = nowNanos;
+  }
+
+  /** Nobody else has been listening for the former leader. */
+  private void changeLeader(ReplicaId next, long nowNanos) {
+    if (leader != null) {
+      countUpTo(nowNanos);
+      silentNanos.put(leader, Math.min(nowNanos - followedNanos, longestElectionNanos));
+      toldNanos = nowNanos;
+    }
+    leader = next;
   }
 
   private void countUpTo(long nowNanos) {

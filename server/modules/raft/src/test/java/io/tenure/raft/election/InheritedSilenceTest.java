@@ -14,7 +14,7 @@ class InheritedSilenceTest {
   private static final ReplicaId A = ReplicaId.parse("a");
   private static final ReplicaId C = ReplicaId.parse("c");
 
-  private final SilentVoters silence = new SilentVoters(0);
+  private final SilentVoters silence = new SilentVoters(/* electionNanos= */ 1_000_000_000, 0);
 
   @Test
   void theLeaderHandsOver_theCountGoesOn() {
