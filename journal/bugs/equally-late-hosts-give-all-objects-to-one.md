@@ -1,9 +1,13 @@
-# Equally late hosts give all objects to one
+# Equally late hosts gave all objects to one
 
-**Found by** a tester, with `checks/defects/late-hosts/equally-late-hosts-give-all-objects-to-one.js`. It is **open**.
+**Found by** a tester, with `checks/defects/late-hosts/equally-late-hosts-give-all-objects-to-one.js`.
 
-**How it shows.** All three hosts are paused for 300 ms in every 420. Two of them stand aside and fail `/readyz`, and the third, which is just as late, gets every region's objects.
+**How it showed.** All three hosts were paused for 300 ms in every 420. Two of them stood aside and failed `/readyz`, and the third, which was just as late, got every region's objects.
 
-**The likely cause.** We have this from reading only. `Lateness` is the median of one second, which under such pauses swings between nothing and a whole pause. `Respite` compares its own with its successors' latest answers, and so sooner or later meets a bad second of its own and a good one of theirs. A fix needs a steadier measure on both sides.
+**The cause.** `Lateness` is the median of one second, which under such pauses swings between nothing and a whole pause. `Respite` compared its own with its successors' latest answers, and so sooner or later met a bad second of its own and a good one of theirs.
 
-**The test.** `RespiteTest.successorIsAsLateButSeemsPunctualNowAndThen_nothingMoves_expectedToFail`.
+**The fix.** A host judges itself by its median and others by their worst, as leaders do with their errands. It reports the longest wait of the last second, and the asker goes by the highest report of two seconds.
+
+**The cost.** A late host waits up to three seconds longer for a successor that has just had a long pause. It stays if that successor's longest waits are half of its own usual one.
+
+**The tests.** `RespiteTest.successorIsAsLateButSeemsPunctualNowAndThen_…` and `hostIsPausedAgainAndAgain_…`.

@@ -224,7 +224,7 @@ final class HostRole {
         loop,
         context -> {
           var lateness = new Lateness(context, this::longestWaitNanos);
-          onEachLoop(host -> host.watchProcess(lateness::usualNanos, roomPercent));
+          onEachLoop(host -> host.watchProcess(lateness::worstNanos, roomPercent));
           return new Respite(context, lateness, new CoreProbe(loop), this::setRespite);
         });
   }

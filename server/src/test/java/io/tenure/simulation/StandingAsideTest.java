@@ -123,7 +123,7 @@ class StandingAsideTest {
     List<Host> loops = loopsOf(node);
     var lateness =
         new Lateness(context, () -> loops.stream().mapToLong(Host::waitNanos).max().orElseThrow());
-    loops.forEach(host -> host.watchProcess(lateness::usualNanos, () -> 100));
+    loops.forEach(host -> host.watchProcess(lateness::worstNanos, () -> 100));
     long probeNanos = Duration.ofMillis(100).toNanos();
     Respite.Probe probe =
         then -> {

@@ -35,6 +35,7 @@ public final class Lateness {
   private final ArrayDeque<Sample> recent = new ArrayDeque<>();
   private final ArrayDeque<Sample> earlier = new ArrayDeque<>();
   private volatile long usualNanos;
+  private volatile long worstNanos;
   private volatile long pausedNanos;
 
   /** Takes the wait for the slowest loop. */
@@ -49,6 +50,15 @@ public final class Lateness {
   /** The median of the last second. Any thread may ask. */
   public long usualNanos() {
     return usualNanos;
+  }
+
+  /**
+   * The longest of the last second, which is what other hosts are told. Under long pauses the
+   * median is now nothing and now a whole pause, and a host must not seem punctual by luck. Any
+   * thread may ask.
+   */
+  public long worstNanos() {
+    return worstNanos;
   }
 
   /** What it has been for two seconds, or 0 if it is falling, as when a backlog drains. */
@@ -75,6 +85,7 @@ public final class Lateness {
       earlier.remove();
     }
     usualNanos = medianOf(recent);
+    worstNanos = recent.stream().mapToLong(Sample::waitNanos).max().orElseThrow();
     pausedNanos = recent.stream().mapToLong(Sample::pausedNanos).sum() / recent.size();
   }
 

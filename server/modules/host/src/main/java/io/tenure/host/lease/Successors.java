@@ -24,6 +24,9 @@ final class Successors {
   /** A host that has not answered for so long is passed over. */
   private static final long SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
+  /** A host that has been late counts as that late for so long, whatever it answers meanwhile. */
+  private static final long LATENESS_LASTS_NANOS = Duration.ofSeconds(2).toNanos();
+
   /** Of one core. */
   private static final int LEAST_ROOM_PERCENT = 25;
 
@@ -33,7 +36,16 @@ final class Successors {
   private record Path(int shard, int share) {}
 
   /** The answer is empty until the first has come. */
-  private record Word(Optional<Ping> answer, long sinceNanos) {}
+  private record Word(Optional<Ping> answer, long sinceNanos, Peak peak) {}
+
+  /** The greatest lateness that a host has lately reported. */
+  private record Peak(int lateMillis, long atNanos) {
+    Peak after(Ping answer, long nowNanos) {
+      boolean stands =
+          answer.getLateMillis() < lateMillis && nowNanos - atNanos < LATENESS_LASTS_NANOS;
+      return stands ? this : new Peak(answer.getLateMillis(), nowNanos);
+    }
+  }
 
   private final Context context;
   private final List<Path> paths = new ArrayList<>();
@@ -50,7 +62,7 @@ final class Successors {
       int shard = shards.get(context.random().nextInt(shards.size()));
       paths.add(new Path(shard, context.random().nextInt(Shares.COUNT)));
     }
-    var unanswered = new Word(Optional.empty(), context.nanoTime());
+    var unanswered = new Word(Optional.empty(), context.nanoTime(), new Peak(0, 0));
     successors().forEach(host -> words.putIfAbsent(host, unanswered));
     words.keySet().removeIf(host -> context.layout().node(host).isEmpty());
     words
@@ -59,7 +71,10 @@ final class Successors {
   }
 
   void answered(String host, Ping answer) {
-    words.replace(host, new Word(Optional.of(answer), context.nanoTime()));
+    long nowNanos = context.nanoTime();
+    words.computeIfPresent(
+        host,
+        (_, last) -> new Word(Optional.of(answer), nowNanos, last.peak.after(answer, nowNanos)));
   }
 
   /** The next questions begin afresh. */
@@ -101,7 +116,7 @@ final class Successors {
     return answerOf(host)
         .filter(it -> !it.getIsFull() && (!needsRoom || showsRoom(it)))
         // With these objects it will be later than it is now.
-        .filter(it -> 2L * it.getLateMillis() < sparedMillis)
+        .filter(_ -> 2L * words.get(host).peak.lateMillis < sparedMillis)
         .isPresent();
   }
 

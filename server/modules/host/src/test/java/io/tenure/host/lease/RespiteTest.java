@@ -276,15 +276,36 @@ class RespiteTest {
     assertThat(changes).isEmpty();
   }
 
-  /** Expected to fail: see journal/bugs/equally-late-hosts-give-all-objects-to-one.md. */
   @Test
-  void successorIsAsLateButSeemsPunctualNowAndThen_nothingMoves_expectedToFail() {
+  void successorIsAsLateButSeemsPunctualNowAndThen_nothingMoves() {
     for (int second = 0; second < 20; second++) {
       answers.put("b-1", second % 2 == 0 ? LATE : HAS_ROOM);
       beLate(750, 1);
     }
 
+    assertThat(changes).isEmpty();
+  }
+
+  @Test
+  void successorHasCaughtUp_standsAsideWithinFourSeconds() {
+    answers.put("b-1", LATE);
+    beLate(750, 10);
+    answers.put("b-1", HAS_ROOM);
+
+    beLate(750, 4);
+
     assertThat(changes).containsExactly(true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"300, 120", "600, 150", "2000, 200"})
+  void hostIsPausedAgainAndAgain_itNeverReportsLessThanHalfAPause(int pauseMillis, int runMillis) {
+    for (int i = 0; i < 200; i++) {
+      loop.standStill(pauseMillis);
+      loop.runFor(1);
+      assertThat(lateness.worstNanos()).isGreaterThan(pauseMillis * 1_000_000L / 2);
+      loop.runFor(runMillis - 1);
+    }
   }
 
   @Test
