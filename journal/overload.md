@@ -198,7 +198,7 @@ A throwaway simulation ran each version's `AdmissionController` at three edges, 
 | Its first 25 s, with the host's detector and refusals, 6 seeds | 500 | 70 (67 to 73) | 67 (62 to 71) |
 | | 1,000 | 71 (64 to 77) | 71 (69 to 73) |
 
-**We did not find why both are so low, and changed nothing.** The simulation does not reproduce the fall to 30% at 2 ms. We did not run the version that had 96%, so this machine or the shorter flood may account for part of the gap.
+**We did not find why both are so low, and changed nothing.** [The cause was found later](bugs/flood-shuts-out-light-clients.md): the generator's hogs do rotate. The simulation does not reproduce the fall to 30% at 2 ms. We did not run the version that had 96%, so this machine or the shorter flood may account for part of the gap.
 One weakness did show in the simulation. When the hogs rotate through their idle connections, which the generator's do not, they all pass for light at a capacity of 500. The light clients then get under 10% in both versions.
 
 ## Wrong guesses

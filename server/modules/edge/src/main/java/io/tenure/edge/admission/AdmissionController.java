@@ -183,6 +183,7 @@ public final class AdmissionController {
     boolean isForObject = full.equals(queues.get(object));
     boolean willPass = !isForObject && nowNanos - backlogEndsNanos < 0;
     long patienceNanos = willPass ? BACKLOG_PATIENCE_NANOS : PATIENCE_NANOS;
+    client.beginsToWait(nowNanos);
     int badLuck = Math.max(client.refusalsInARow(), ageOf(key));
     var waiting =
         new WaitingClient(client, object, method, badLuck, nowNanos, patienceNanos, whenDone);
