@@ -4,6 +4,7 @@ import static io.tenure.system.Quillroom.add;
 import static io.tenure.system.Quillroom.totalOf;
 import static io.tenure.system.backup.Commands.urlOf;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import io.tenure.system.Clusters;
 import io.tenure.testkit.Client;
@@ -36,6 +37,7 @@ class ArchivePlacesTest {
     String first = addToBoth();
     tenure.succeed("export", archive, work.resolve("before"), "--at=" + first);
     var copy = new States(work.resolve("before"));
+    addToBoth();
     tenure.succeed(
         "jurisdiction", "add", "eu", "--regions=a,b,c", "--prefix=eu/", "--url=" + edge.url());
     String second = addToBoth();
@@ -43,8 +45,12 @@ class ArchivePlacesTest {
 
     tenure.succeed("export", archive, work.resolve("general"), "--at=" + second);
     assertThat(new States(work.resolve("general")).values).containsOnlyKeys("counter/us/one");
-    tenure
-        .succeed("changes", "--after=" + copy.cursor, "--once", urlOf(cluster))
+    String changes = tenure.succeed("changes", "--after=" + copy.cursor, "--once", urlOf(cluster));
+    assertThat(changes.lines().filter(it -> it.contains("\"withheld\":\"eu\"")))
+        .as("the commit that no feed has any more")
+        .singleElement(STRING)
+        .contains("counter/eu/one");
+    changes
         .lines()
         .filter(it -> it.startsWith("{\"object\""))
         .forEach(it -> copy.apply(States.parse(it)));
@@ -66,7 +72,7 @@ class ArchivePlacesTest {
 
     tenure.succeed(
         "restore", archive, placeOfEu, "--at=" + second, "--type=counter", urlOf(cluster));
-    assertThat(List.of(totalOf(inside, edge), totalOf(outside, edge))).containsOnly(2L);
+    assertThat(List.of(totalOf(inside, edge), totalOf(outside, edge))).containsOnly(3L);
   }
 
   private String addToBoth() {

@@ -35,9 +35,18 @@ final class ChangeLine {
 
   /** The last line of an object that has gone into a jurisdiction. */
   static ByteString ofDeparture(Change change, String jurisdiction) {
-    StringBuilder line =
-        startOf(change, LAST_SEQUENCE).append(",\"deleted\":true,\"purged\":true,");
-    return bytesOf(Entries.member("jurisdiction", jurisdiction, line).append("}\n"));
+    return ofPurge(change, LAST_SEQUENCE, "jurisdiction", jurisdiction);
+  }
+
+  /** A commit whose data was removed here because its object has gone into a jurisdiction. */
+  static ByteString ofWithheld(Change change, String jurisdiction) {
+    long sequence = Commit.parse(change.getScrubbed().getCommit()).sequence();
+    return ofPurge(change, sequence, "withheld", jurisdiction);
+  }
+
+  private static ByteString ofPurge(Change change, long sequence, String member, String value) {
+    StringBuilder line = startOf(change, sequence).append(",\"deleted\":true,\"purged\":true,");
+    return bytesOf(Entries.member(member, value, line).append("}\n"));
   }
 
   /** Empty if the commit has changed only Tenure's own records. Its parts are not copied. */

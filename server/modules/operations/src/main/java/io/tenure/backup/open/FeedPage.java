@@ -8,6 +8,7 @@ import io.tenure.runtime.shapes.Place.Language;
 import io.tenure.wire.Change;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
+import io.tenure.wire.Jurisdictions;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -57,7 +58,10 @@ final class FeedPage {
   private ByteString lineOf(Change change) throws IOException {
     int shard = ChangeReader.movesTo(change);
     if (shard == 0) {
-      return ChangeLine.of(change, languages);
+      String owner = Jurisdictions.in(map).of(change.getObject());
+      return change.hasScrubbed() && !owner.isEmpty() && !owner.equals(jurisdiction)
+          ? ChangeLine.ofWithheld(change, owner)
+          : ChangeLine.of(change, languages);
     }
     List<Group> known =
         Stream.concat(map.getGroupsList().stream(), map.getRetiredShardsList().stream()).toList();
