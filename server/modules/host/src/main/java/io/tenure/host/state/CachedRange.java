@@ -140,6 +140,17 @@ public final class CachedRange {
     }
   }
 
+  boolean isEmpty() {
+    return slots.length == 0;
+  }
+
+  /** Takes over the keys of the empty range that starts where this one ends. */
+  void extendOver(CachedRange empty) {
+    to = empty.to;
+    lastBatch = Math.max(lastBatch, empty.lastBatch);
+    lastUsedTurn = Math.max(lastUsedTurn, empty.lastUsedTurn);
+  }
+
   boolean startsAbove(byte[] key) {
     return Arrays.compareUnsigned(key, from) < 0;
   }

@@ -22,6 +22,9 @@ import java.util.stream.Stream;
 /**
  * The part of an object's state that is in memory. Within a {@link CachedRange} it is the truth,
  * absent keys included, and newer than storage. Of the keys between stretches it knows nothing.
+ *
+ * <p>No empty stretch starts where another empty one ends. So a read visits at most two stretches
+ * for each entry that it finds, however many entries have been deleted.
  */
 public final class StateCache {
   /** Marks changes that no commit has yet, so that storage cannot give them back. */
@@ -243,6 +246,9 @@ public final class StateCache {
     }
     stretch.lastBatch = batch;
     store(stretch, key, value);
+    if (value == null) {
+      joinIfEmpty(stretch);
+    }
   }
 
   /** The changes that had no batch yet have been committed in this one. */
@@ -265,14 +271,20 @@ public final class StateCache {
             .filter(entry -> stretchAt(entry.getKey().toByteArray()) == null)
             .toList();
     byte[] end = border(page.getTo());
+    List<CachedRange> gaps = new ArrayList<>();
     for (byte[] start = border(page.getFrom()); compareUnsigned(start, end) < 0; ) {
-      CachedRange known = stretchAt(start);
-      start = (known != null ? known : add(used(gapFrom(start, end)))).to;
+      CachedRange stretch = stretchAt(start);
+      if (stretch == null) {
+        stretch = add(used(gapFrom(start, end)));
+        gaps.add(stretch);
+      }
+      start = stretch.to;
     }
     for (Entry entry : news) {
       byte[] key = entry.getKey().toByteArray();
       store(stretchAt(key), key, entry.getValue());
     }
+    gaps.forEach(this::joinIfEmpty);
   }
 
   /** A new cache with the writes that storage may lack, and with what recent turns have used. */
@@ -308,13 +320,38 @@ public final class StateCache {
     forgetCounts(keys.getFrom(), keys.getTo());
     byte[] from = border(keys.getFrom());
     byte[] to = border(keys.getTo());
+    List<CachedRange> added = new ArrayList<>();
     for (CachedRange stretch : overlapping(from, to)) {
       remove(stretch);
       Stream.of(stretch.copyWithin(LOWEST_KEY, from), stretch.copyWithin(to, END_OF_KEYS))
           .filter(Objects::nonNull)
-          .forEach(this::add);
+          .forEach(added::add);
     }
-    add(used(new CachedRange(from, to))).lastBatch = batch;
+    CachedRange cleared = used(new CachedRange(from, to));
+    cleared.lastBatch = batch;
+    added.add(cleared);
+    added.forEach(this::add);
+    added.forEach(this::joinIfEmpty);
+  }
+
+  /** It may be one that a neighbour has taken over already. */
+  private void joinIfEmpty(CachedRange stretch) {
+    if (stretch.isEmpty() && later != null) {
+      joinEmptyOnesAt(stretch.to);
+      joinEmptyOnesAt(stretch.from);
+    }
+  }
+
+  private void joinEmptyOnesAt(byte[] border) {
+    CachedRange upper = later.get(border);
+    if (upper == null || !upper.isEmpty()) {
+      return;
+    }
+    CachedRange lower = orFirst(later.lowerEntry(border));
+    if (lower != null && lower.isEmpty() && Arrays.equals(lower.to, border)) {
+      remove(upper);
+      lower.extendOver(upper);
+    }
   }
 
   private List<CachedRange> overlapping(byte[] from, byte[] to) {

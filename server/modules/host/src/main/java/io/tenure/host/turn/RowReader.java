@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.host.state.CachedRange;
 import io.tenure.host.state.RowCount;
 import io.tenure.host.state.StateCache;
+import io.tenure.host.turn.Holes.Span;
 import io.tenure.host.turn.TurnWrites.Write;
 import io.tenure.runtime.Rows;
 import io.tenure.runtime.TurnState.NotLoaded;
@@ -16,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
@@ -87,11 +87,11 @@ record RowReader(Turn turn, StateCache cache, TurnWrites writes) {
     }
     var found = new Rows(Math.min(limit, Turn.LEAST_TO_LOAD));
     long heldBytes = 0;
-    while (true) {
+    // The turn may have deleted all that a load brings, so each asks for more than the last.
+    for (int least = Turn.LEAST_TO_LOAD; ; least = Math.min(2 * least, MOST_KEYS_TO_LOAD)) {
       int before = found.size();
       byte[] gap = readKnown(lower, upper, limit, downwards, found);
       if (found.size() >= limit || gap == null) {
-        found.keepFirst(limit);
         return found;
       }
       for (int row = before; row < found.size(); row++) {
@@ -101,31 +101,60 @@ record RowReader(Turn turn, StateCache cache, TurnWrites writes) {
       lower = downwards ? lower : gap;
       upper = downwards ? gap : upper;
       ByteString border = ByteString.copyFrom(gap);
-      int more = Math.max(limit - found.size(), Turn.LEAST_TO_LOAD);
+      int more = Math.max(limit - found.size(), least);
       Load.Builder rest = downwards ? loadOf(from, border, more) : loadOf(border, to, more);
       var _ = turn.load(rest.setDownwards(downwards).build());
     }
   }
 
-  /** Adds the entries up to the first unknown key, and returns that key, or null if it met none. */
-  private byte[] readKnown(byte[] lower, byte[] upper, int limit, boolean downwards, Rows found) {
-    List<Write> written = writtenWithin(lower, upper);
-    int before = found.size();
-    // Each write hides at most one stored entry, so this many are enough.
-    long wanted = (long) limit + written.size();
-    byte[] gap =
-        downwards
-            ? cache.readDown(lower, upper, wanted, found)
-            : cache.readUp(lower, upper, wanted, found);
-    if (gap != null) {
-      written = downwards ? writtenWithin(gap, upper) : writtenWithin(lower, gap);
+  /**
+   * Adds entries until there are so many. Returns the key at which the cache's knowledge ended
+   * before that, or null. Each step reads the cache up to the next write, and passes that.
+   */
+  private byte[] readKnown(byte[] from, byte[] to, int limit, boolean downwards, Rows found) {
+    byte[] lower = from;
+    byte[] upper = to;
+    Span passed = null;
+    int foundBeforePassed = -1;
+    while (true) {
+      Write write = nextWrite(lower, upper, downwards);
+      byte[] gap =
+          downwards
+              ? cache.readDown(
+                  write == null ? lower : Holes.keyAfter(write.key), upper, limit, found)
+              : cache.readUp(lower, write == null ? upper : write.key, limit, found);
+      if (write == null || gap != null || found.size() >= limit) {
+        return gap;
+      }
+
+      boolean followsHole = found.size() == foundBeforePassed;
+      foundBeforePassed = found.size();
+      if (write.value != null) {
+        found.add(keyOf(write), write.value);
+        passed = Span.of(write.key);
+      } else {
+        passed = holeAt(write, followsHole ? passed : null, downwards);
+      }
+      lower = downwards ? lower : passed.to();
+      upper = downwards ? passed.from() : upper;
     }
-    if (!written.isEmpty()) {
-      var merged = overlay(found.subList(before, found.size()), written, downwards);
-      found.keepFirst(before);
-      found.addAll(merged);
+  }
+
+  private Write nextWrite(byte[] lower, byte[] upper, boolean downwards) {
+    if (writes == null) {
+      return null;
     }
-    return gap;
+    return downwards ? writes.lastWithin(lower, upper) : writes.firstWithin(lower, upper);
+  }
+
+  /** Joins it to the hole that the read has just passed, unless that is null. */
+  private Span holeAt(Write deletion, Span passed, boolean downwards) {
+    Holes holes = writes.holes();
+    Span hole = holes.around(deletion.key);
+    if (passed == null) {
+      return hole;
+    }
+    return downwards ? holes.join(hole, passed) : holes.join(passed, hole);
   }
 
   long count(ByteString from, ByteString to) {
@@ -145,16 +174,6 @@ record RowReader(Turn turn, StateCache cache, TurnWrites writes) {
 
   private List<Write> writtenWithin(byte[] from, byte[] to) {
     return writes == null ? List.of() : writes.within(from, to);
-  }
-
-  private static List<Map.Entry<ByteString, ByteString>> overlay(
-      List<Map.Entry<ByteString, ByteString>> stored, List<Write> written, boolean downwards) {
-    var merged =
-        new TreeMap<ByteString, ByteString>(ByteString.unsignedLexicographicalComparator());
-    stored.forEach(entry -> merged.put(entry.getKey(), entry.getValue()));
-    written.forEach(write -> merged.compute(keyOf(write), (_, _) -> write.value));
-    return (downwards ? merged.descendingMap() : merged)
-        .entrySet().stream().map(Map.Entry::copyOf).toList();
   }
 
   private static ByteString keyOf(Write write) {

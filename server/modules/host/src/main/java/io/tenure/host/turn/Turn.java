@@ -286,6 +286,9 @@ public final class Turn implements TurnState {
     if (rare.waiter != null) {
       changeOwnCache(own -> early.writeTo(own, StateCache.NO_BATCH_YET));
     }
+    if (writes != null) {
+      writes.forgetHoles();
+    }
   }
 
   @Override

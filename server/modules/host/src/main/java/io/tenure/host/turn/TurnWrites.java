@@ -56,6 +56,9 @@ final class TurnWrites {
   private int size;
   private int added;
 
+  /** Null until a read meets a deletion. */
+  private Holes holes;
+
   int size() {
     return size;
   }
@@ -70,6 +73,28 @@ final class TurnWrites {
     return lastBelow(key, null).next;
   }
 
+  /** The lowest write of [from, to), or null. */
+  Write firstWithin(byte[] from, byte[] to) {
+    Write found = firstFrom(from);
+    return isBelow(found, to) ? found : null;
+  }
+
+  /** The highest write of [from, to), or null. */
+  Write lastWithin(byte[] from, byte[] to) {
+    Write found = lastBelow(to, null);
+    return found.equals(head) || isBelow(found, from) ? null : found;
+  }
+
+  Holes holes() {
+    holes = holes != null ? holes : new Holes();
+    return holes;
+  }
+
+  /** For when rows have been stored beneath these writes. */
+  void forgetHoles() {
+    holes = null;
+  }
+
   /** Null if the key has not been written. */
   Write find(byte[] key) {
     Write found = firstFrom(key);
@@ -78,6 +103,9 @@ final class TurnWrites {
 
   /** The key's write, which is a deletion if it is new. */
   Write findOrAdd(byte[] key) {
+    if (holes != null) {
+      holes.exclude(key);
+    }
     int height = added < PLAIN_WRITES ? 0 : Long.numberOfTrailingZeros(Hashes.mix(added)) / 2;
     if (height > head.skips.length) {
       head.skips = Arrays.copyOf(head.skips, height);
