@@ -70,7 +70,7 @@ after(async () => {
 const origin = () => `http://127.0.0.1:${pages.address().port}`;
 const edges = () => nodes.filter((node) => node.roles.includes("edge"));
 
-async function openViewer(number) {
+async function openViewer(number, room = "test") {
   const page = await browser.newPage({ viewport: { width: 800, height: 600 } });
   page.setDefaultTimeout(PATIENCE_MS);
   // tldraw fetches its fonts, icons and translations from its makers.
@@ -80,7 +80,7 @@ async function openViewer(number) {
   );
   page.sockets = 0;
   page.on("websocket", () => page.sockets++);
-  const query = new URLSearchParams({ edge: edges()[number % edges().length].url, room: "test" });
+  const query = new URLSearchParams({ edge: edges()[number % edges().length].url, room });
   await page.goto(`${origin()}/?${query}`);
   await page.waitForFunction(() => window.editor);
   return page;
@@ -99,7 +99,7 @@ async function killOwner() {
 }
 
 test("five viewers all end with every shape, while the owner is killed again and again", async (t) => {
-  const viewers = await Promise.all([0, 1, 2, 3, 4].map(openViewer));
+  const viewers = await Promise.all([0, 1, 2, 3, 4].map((number) => openViewer(number)));
 
   await viewers[0].keyboard.press("r");
   await viewers[0].mouse.move(300, 200);
@@ -141,4 +141,62 @@ test("five viewers all end with every shape, while the owner is killed again and
     assert.deepEqual(await shapesOn(page), made.toSorted());
   }
   t.diagnostic(`${made.length} shapes, ${KILLS + 1} kills, sockets ${viewers.map((it) => it.sockets)}`);
+});
+
+/** Pastes noise of about 3 MB, which does not compress. */
+function pastePhoto(page) {
+  return page.evaluate(async () => {
+    const noise = new ImageData(1000, 1000);
+    noise.data.forEach((_, at) => (noise.data[at] = at % 4 === 3 ? 255 : Math.random() * 256));
+    const canvas = new OffscreenCanvas(noise.width, noise.height);
+    canvas.getContext("2d").putImageData(noise, 0, 0);
+    const file = new File([await canvas.convertToBlob()], "noise.png", { type: "image/png" });
+    await window.editor.putExternalContent({ type: "files", files: [file] });
+    return file.size;
+  });
+}
+
+/** The sizes of the drawing's photos, as far as the page can load and decode them. */
+function photosOn(page) {
+  return page.evaluate(async () => {
+    const sizes = [];
+    for (const { id } of window.editor.getAssets().filter((asset) => asset.props.src)) {
+      const file = await (await fetch(await window.editor.resolveAssetUrl(id, {}))).blob();
+      await createImageBitmap(file);
+      sizes.push(file.size);
+    }
+    return sizes.sort();
+  });
+}
+
+test("photos are more than a drawing may hold, and a newcomer sees them all", async () => {
+  const author = await openViewer(0, "photos");
+  const sizes = [];
+  while (sizes.length < 7) {
+    sizes.push(await pastePhoto(author));
+  }
+
+  const newcomer = await openViewer(1, "photos");
+  await until("the photos", async () => (await photosOn(newcomer)).length === sizes.length);
+  assert.deepEqual(await photosOn(newcomer), sizes.sort());
+  await newcomer.waitForFunction(() => document.querySelector("img.tl-image")?.naturalWidth === 1000);
+  assert.deepEqual([author.sockets, newcomer.sockets], [1, 1]);
+});
+
+test("a shape is too large, and only its author is thrown out", async () => {
+  const [author, other] = await Promise.all([0, 1].map((number) => openViewer(number, "large")));
+  const draw = (page, id, bytes) =>
+    page.evaluate(
+      ([id, bytes]) => void window.editor.createShape({ id, type: "geo", meta: { text: "x".repeat(bytes) } }),
+      [id, bytes],
+    );
+
+  await draw(author, "shape:large", 3_000_000);
+  await author.waitForSelector(".tl-error-boundary");
+  await draw(other, "shape:small", 1);
+
+  const newcomer = await openViewer(2, "large");
+  await until("the small shape", async () => (await shapesOn(newcomer)).length > 0);
+  assert.deepEqual(await shapesOn(newcomer), ["shape:small"]);
+  assert.deepEqual([author.sockets, other.sockets], [1, 1]);
 });
