@@ -2,16 +2,23 @@
 
 import { writeSync } from "node:fs";
 import { Writable } from "node:stream";
+import { setFlagsFromString } from "node:v8";
 import { Worker } from "node:worker_threads";
 import { Violation } from "../errors.js";
 
 const MIB = 1024 * 1024;
 
-/** V8 limits its heap to 512 MiB, but does not count typed arrays, or one very large array. */
-const MOST_RESIDENT_BYTES = 1024 * MIB;
+/** What this process's kept instances may hold together. It is 0 if it keeps none. */
+const KEPT_MIB = Number(process.env.TENURE_KEPT_MIB ?? 0);
+
+/**
+ * V8 limits its heap, but does not count typed arrays, or one very large array. Kept instances are
+ * not the running turn's, so what they held before it comes on top of this.
+ */
+const MOST_TURN_MIB = 1024;
 
 /** Above this a worker takes no further turn, so that none fails for what others have left. */
-const BLOATED_BYTES = 384 * MIB;
+const BLOATED_MIB = KEPT_MIB || 384;
 
 const CHECK_INTERVAL_MS = 100;
 
@@ -20,7 +27,7 @@ const MOST_CHECKS_IN_LEFTOVER = 4;
 
 /** It has a thread of its own, since the main one may be in an endless loop. */
 const WATCHER = `
-  const { host, parent, isBloated, isInLeftover } = require("node:worker_threads").workerData;
+  const { host, parent, isBloated, isInLeftover, heldMib, keptMib } = require("node:worker_threads").workerData;
   let checksInLeftover = 0;
   const isHostAlive = () => {
     try {
@@ -35,9 +42,9 @@ const WATCHER = `
       process.kill(process.pid, "SIGKILL");
     }
     try {
-      const bytes = process.memoryUsage.rss();
-      isBloated[0] = bytes > ${BLOATED_BYTES} ? 1 : 0;
-      if (bytes > ${MOST_RESIDENT_BYTES}) {
+      heldMib[0] = process.memoryUsage.rss() / ${MIB};
+      isBloated[0] = heldMib[0] > ${BLOATED_MIB} ? 1 : 0;
+      if (heldMib[0] > keptMib[0] + ${MOST_TURN_MIB}) {
         process.kill(process.pid, "SIGABRT");
       }
     } catch {
@@ -51,6 +58,14 @@ const bloated = new Int32Array(new SharedArrayBuffer(4));
 
 export function isBloated(): boolean {
   return Atomics.load(bloated, 0) !== 0;
+}
+
+/** All that the process held at the last check, and before the running turn if it keeps instances. */
+const heldMib = new Int32Array(new SharedArrayBuffer(4));
+const keptMib = new Int32Array(new SharedArrayBuffer(4));
+
+export function setKeptMemoryAside(): void {
+  keptMib[0] = Math.min(heldMib[0]!, KEPT_MIB);
 }
 
 const inLeftover = new Int32Array(new SharedArrayBuffer(4));
@@ -79,7 +94,13 @@ export function guardProcess(hostPid: number, print: Printer): void {
     parent: process.ppid,
     isBloated: bloated,
     isInLeftover: inLeftover,
+    heldMib,
+    keptMib,
   };
+  if (KEPT_MIB > 0) {
+    // V8 would let a heap with so high a limit grow to four times its live data.
+    setFlagsFromString("--heap-growing-percent=50");
+  }
   new Worker(WATCHER, { eval: true, execArgv: [], workerData }).unref();
 }
 

@@ -10,7 +10,7 @@ import { runBatch } from "./batch.js";
 import { endingFor, traceOf } from "./failures.js";
 import { FieldSnapshot } from "./field-snapshot.js";
 import { type Field, fromHost, quit, toHost } from "./frames.js";
-import { isBloated, setInLeftover } from "./guard.js";
+import { isBloated, setInLeftover, setKeptMemoryAside } from "./guard.js";
 import { InstanceTimers } from "./instance-timers.js";
 import { dropLastingInstances, type Kept, KeptInstances, lastingInstances } from "./instances.js";
 import * as leftovers from "./leftovers.js";
@@ -147,6 +147,7 @@ function start(request: string[]): void {
     close(run);
     return;
   } else if (lasts) {
+    setKeptMemoryAside();
     owner.runningTurn = turn;
   }
   turns.run(turn, () => {

@@ -14,8 +14,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * The processes in which one bundle's kept instances live. They are taken out of its {@link
- * Workers}, so no other type's turn can hold them up or end them. Any thread may use this.
+ * The processes in which one bundle's kept instances live. They come from {@link Workers} of their
+ * own, so no other type's turn can hold them up or end them. Any thread may use this.
  */
 final class Keepers {
   /** Up to so many instances get a process each. */
@@ -23,6 +23,9 @@ final class Keepers {
 
   /** Beyond that, a further process starts when each has so many. */
   private static final int USUAL_INSTANCES = 64;
+
+  /** A process that holds this much gets no new instances, so that its own have room to grow. */
+  private static final long FULL_BYTES = 256 << 20;
 
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(30);
 
@@ -39,9 +42,16 @@ final class Keepers {
 
     private final AtomicBoolean isCheckDue = new AtomicBoolean();
 
+    /** As of the latest choice of a process. */
+    private long bytes;
+
     private Keeper(Worker worker) {
       this.worker = worker;
       worker.dedicateToKeptInstances();
+    }
+
+    private boolean isFull() {
+      return bytes >= FULL_BYTES;
     }
 
     /** Takes the process for this thread's turn. Returns false if it is not to be had. */
@@ -115,7 +125,7 @@ final class Keepers {
     int count = all.size() + coming;
     int enough = count < FEW ? 1 : USUAL_INSTANCES;
     if (emptiest == null
-        || (emptiest.instances.get() >= enough
+        || ((emptiest.isFull() || emptiest.instances.get() >= enough)
             && coming == 0
             && count < Workers.MOST_FOR_A_METHOD)) {
       coming++;
@@ -140,7 +150,12 @@ final class Keepers {
 
   private Keeper emptiest() {
     all.removeIf(keeper -> !keeper.worker.isUsable());
-    return all.stream().min(Comparator.comparingInt(it -> it.instances.get())).orElse(null);
+    all.forEach(keeper -> keeper.bytes = keeper.worker.residentBytes());
+    return all.stream()
+        .min(
+            Comparator.<Keeper>comparingLong(it -> it.isFull() ? it.bytes : 0)
+                .thenComparingInt(it -> it.instances.get()))
+        .orElse(null);
   }
 
   private synchronized void closeIfUnused(Keeper keeper) {

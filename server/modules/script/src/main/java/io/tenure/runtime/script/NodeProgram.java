@@ -3,9 +3,11 @@ package io.tenure.runtime.script;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.OperatingSystemMXBean;
 import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.Limits;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -13,8 +15,18 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Starts Node processes that run one bundle's code. */
-record NodeProgram(String node, ByteString code) {
+/**
+ * Starts Node processes that run one bundle's code.
+ *
+ * @param keptMib how much memory the kept instances of one process may hold together, or 0 if its
+ *     processes keep none
+ */
+record NodeProgram(String node, ByteString code, int keptMib) {
+  private static final int HEAP_MIB = 512;
+
+  /** The process itself ends a turn that takes more than this. See the worker's guard.ts. */
+  private static final int TURN_MIB = 1024;
+
   private static final int LEAST_VERSION = 20;
   private static final Pattern VERSION = Pattern.compile("v(\\d{1,4})\\.\\S+");
   private static final Duration START_LIMIT = Duration.ofSeconds(20);
@@ -47,6 +59,17 @@ record NodeProgram(String node, ByteString code) {
       }
       """
           .replaceAll("\\s+", " ");
+
+  NodeProgram(String node, ByteString code) {
+    this(node, code, 0);
+  }
+
+  /** Such a process may hold a quarter of the machine's memory, from 1 to 4 GiB. */
+  NodeProgram forKeptInstances() {
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    return new NodeProgram(
+        node, code, Math.clamp((system.getTotalMemorySize() >> 20) / 4, 1024, 4096));
+  }
 
   /** Throws an {@link ApplicationException} if this machine has no Node that will do. */
   static NodeProgram find(ByteString code) {
@@ -111,23 +134,23 @@ record NodeProgram(String node, ByteString code) {
 
   private Worker spawn(String role) {
     try {
-      return new Worker(
+      var builder =
           new ProcessBuilder(
-                  "/bin/sh",
-                  "-c",
-                  SHELL,
-                  "sh",
-                  node,
-                  "--title=tenure-" + role,
-                  "--max-old-space-size=512",
-                  "--v8-pool-size=1",
-                  "--enable-source-maps",
-                  "--eval",
-                  LOADER,
-                  role,
-                  Long.toString(ProcessHandle.current().pid()))
-              .redirectError(ProcessBuilder.Redirect.INHERIT)
-              .start());
+              "/bin/sh",
+              "-c",
+              SHELL,
+              "sh",
+              node,
+              "--title=tenure-" + role,
+              "--max-old-space-size=" + (keptMib == 0 ? HEAP_MIB : keptMib + TURN_MIB),
+              "--v8-pool-size=1",
+              "--enable-source-maps",
+              "--eval",
+              LOADER,
+              role,
+              Long.toString(ProcessHandle.current().pid()));
+      builder.environment().put("TENURE_KEPT_MIB", Integer.toString(keptMib));
+      return new Worker(builder.redirectError(ProcessBuilder.Redirect.INHERIT).start());
     } catch (IOException e) {
       throw new ApplicationException("cannot start Node: " + e.getMessage(), e);
     }

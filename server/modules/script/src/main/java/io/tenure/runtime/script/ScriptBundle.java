@@ -39,6 +39,10 @@ public final class ScriptBundle implements ScriptCode {
   private final JsonNode manifest;
   private final NodeProgram program;
   private final Workers workers;
+
+  /** Those that wait to be given kept instances. */
+  private final Workers futureKeepers;
+
   private final EffectWorkers effects;
   private final Map<String, ScriptType> types = new TreeMap<>();
 
@@ -52,6 +56,8 @@ public final class ScriptBundle implements ScriptCode {
     this.code = code;
     this.manifest = manifest;
     this.workers = new Workers(program);
+    this.futureKeepers = new Workers(program.forKeptInstances());
+    var keepers = new Keepers(futureKeepers);
     this.effects = new EffectWorkers(program, environment);
     List<Place> places = ShapeBytes.placesIn(manifest.path("places"));
     for (var type : manifest.path("types").properties()) {
@@ -67,6 +73,7 @@ public final class ScriptBundle implements ScriptCode {
               environment,
               sql,
               workers,
+              keepers,
               effects));
     }
   }
@@ -122,11 +129,15 @@ public final class ScriptBundle implements ScriptCode {
   @Override
   public void start() {
     workers.startFirst();
+    if (types.values().stream().anyMatch(type -> type.instanceLife().isKept())) {
+      futureKeepers.startFirst();
+    }
   }
 
   @Override
   public void retire() {
     workers.retire();
+    futureKeepers.retire();
     effects.retire();
   }
 

@@ -107,6 +107,7 @@ final class ScriptType implements TypeServices {
       Environment environment,
       TypeSql sql,
       Workers workers,
+      Keepers keepers,
       EffectWorkers effects) {
     this.name = name;
     this.parameters = new ScriptParameters(description.path("methods"), definitions);
@@ -116,7 +117,7 @@ final class ScriptType implements TypeServices {
     this.workers = workers;
     this.effects = effects;
     this.effectFailures = new Failures("an effect of " + name, System::nanoTime);
-    this.keepers = workers.keepers;
+    this.keepers = keepers;
     this.documents =
         description.path("isYjsRoom").asBoolean(false) ? RoomDocument.Factory.load() : null;
     this.canAdmitEdits = description.path("admitsEdits").asBoolean(false);

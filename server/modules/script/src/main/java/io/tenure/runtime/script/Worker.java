@@ -10,15 +10,20 @@ import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** One Node process, and the pipes to it. */
 final class Worker implements TurnThread.Deputy {
   static final int LOWEST_PRIORITY = 19;
 
   private static final long NOT_ASKED = -1;
+  private static final Pattern RESIDENT = Pattern.compile("VmRSS:\\s+(\\d+) kB");
   private static final Duration SLOW_CPU = Duration.ofMillis(120);
   private static final Duration SLOW_TIME = Duration.ofMillis(600);
 
@@ -148,6 +153,16 @@ final class Worker implements TurnThread.Deputy {
 
   boolean isUsable() {
     return !isSpent && process.isAlive();
+  }
+
+  /** The memory that the process holds. It is 0 where the system does not say. */
+  long residentBytes() {
+    try {
+      Matcher found = RESIDENT.matcher(Files.readString(Path.of("/proc/" + pid() + "/status")));
+      return found.find() ? Long.parseLong(found.group(1)) << 10 : 0;
+    } catch (IOException _) {
+      return 0;
+    }
   }
 
   /** All that the process has used, as far as that was seen while it lived. */

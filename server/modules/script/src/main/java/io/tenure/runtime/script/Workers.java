@@ -53,8 +53,6 @@ final class Workers {
     boolean hasSpentWorker;
   }
 
-  final Keepers keepers = new Keepers(this);
-
   private final Map<Loop, UpcomingCalls> upcoming = new ConcurrentHashMap<>();
   private final NodeProgram program;
   private final Supplier<CpuLoad> cpuLoad;

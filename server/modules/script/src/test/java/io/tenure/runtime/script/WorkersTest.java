@@ -77,7 +77,7 @@ class WorkersTest {
     Files.createDirectory(folder.resolve("node.1"));
     var workers = new Workers(new NodeProgram(program.toString(), ByteString.EMPTY));
     workers.startFirst();
-    Keepers.Keeper keeper = workers.keepers.assign();
+    Keepers.Keeper keeper = new Keepers(workers).assign();
 
     assertThat(keeper.take()).isTrue();
     keeper.worker.lowerPriority(Worker.LOWEST_PRIORITY);
