@@ -5,6 +5,8 @@
 **Cause.** The host's excuse began only after the statement had run, so its decoding of the rows was charged to the turn.
 
 **Tried, and undone.** The excuse of [large SQL writes](large-sql-write-quarantines-its-object.md) at first covered the decoding too. A result takes room only once its size is known, so nothing then bounded what was being decoded.
-The tester of that fix ended a node with eight queries of 30 MB at once (`hosts/large-queries-of-scripts-end-a-host`). So the rows are charged again, and the bug is open. They would have to take room as they are decoded.
+The tester of that fix ended a node with eight queries of 30 MB at once (`hosts/large-queries-of-scripts-end-a-host`).
 
-**Tests.** The script of this name, and an expected failure in `ScriptOutcomesTest`.
+**Fix.** A script's rows take room in the node's budget while they are decoded, and are then not charged to the turn. A query that finds no room is cut short, and its call runs again once there is some. Java's rows are still charged, since its code keeps them on the same heap.
+
+**Tests.** Both scripts, and `ScriptOutcomesTest`.

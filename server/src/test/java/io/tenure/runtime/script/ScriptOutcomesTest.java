@@ -102,13 +102,12 @@ class ScriptOutcomesTest {
     assertThat(Charges.bytesFor(turn)).isLessThan(3_000_000);
   }
 
-  /** Rows must take room as they are decoded before this can change, or they could end a node. */
   @Test
-  void aTurnQueriesMegabytes_itIsNotChargedForDecodingThem_expectedToFail() {
+  void aTurnQueriesMegabytes_itIsNotChargedForDecodingThem() {
     Runnable turn = () -> assertThat(runWithBuffered(0, 0, "countOfLongRows")).isEqualTo("3");
     turn.run();
 
-    assertThat(Charges.bytesFor(turn)).isGreaterThan(2_000_000);
+    assertThat(Charges.bytesFor(turn)).isLessThan(2_000_000);
   }
 
   private String runWithBuffered(long bytes, int notes, String method) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -60,6 +61,11 @@ public interface TurnState {
    * @throws NotLoaded if there is none, and the turn has to run again later
    */
   default void takeRoomAside(long bytes) {}
+
+  /** Mostly null. Otherwise it is to hear the bytes of each large read, and takes room for them. */
+  default LongConsumer readListener() {
+    return null;
+  }
 
   /** How many bytes the turn may still write. See {@link Limits#WRITE_OVERHEAD_BYTES}. */
   default long roomToWrite() {

@@ -69,6 +69,11 @@ public final class GuardedState implements TurnState {
     beforeDecoding = listener;
   }
 
+  @Override
+  public LongConsumer readListener() {
+    return beforeDecoding;
+  }
+
   public void setArguments(Arguments arguments) {
     this.arguments = arguments;
   }

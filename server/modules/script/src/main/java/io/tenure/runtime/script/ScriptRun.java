@@ -227,7 +227,7 @@ final class ScriptRun {
       case "streamEffect" -> object.streamEffect(in.text());
       case "cancelEffect" -> answer.add(object.cancelEffect(in.text()));
       case "randomId" -> answer.add(object.randomId());
-      case "sql" -> ScriptSql.run(object.sql(), in, answer, this::prepareToCopy);
+      case "sql" -> ScriptSql.run(object.sql(), in, answer);
       case "yjs" -> ScriptRoom.serve(in, answer, servedWorker, this::prepareToCopy);
       case "savepoint" -> ScriptSql.savepoint(object.sql(), in);
       case "migrate" -> ScriptSql.migrate(object.sql(), in);

@@ -3,9 +3,7 @@ package io.tenure.runtime.script;
 import io.tenure.runtime.scheduling.TurnThread;
 import io.tenure.runtime.sql.ObjectSql;
 import io.tenure.runtime.sql.SqlResult;
-import java.util.Arrays;
 import java.util.Base64;
-import java.util.function.LongConsumer;
 
 /** Serves a script's statements. A value travels as a letter for its kind, and then its text. */
 final class ScriptSql {
@@ -20,13 +18,10 @@ final class ScriptSql {
     sql.take(ObjectSql.SavepointStep.valueOf(in.text()));
   }
 
-  /** {@code beforeCopying} hears about how many bytes the rows have. */
-  static void run(ObjectSql sql, Frame in, Frame.Builder answer, LongConsumer beforeCopying) {
+  static void run(ObjectSql sql, Frame in, Frame.Builder answer) {
     String statement = in.text();
     Object[] values = in.texts().stream().map(ScriptSql::valueOf).toArray();
     SqlResult result = sql.run(statement, values, in.count());
-    beforeCopying.accept(
-        result.rows().stream().flatMap(Arrays::stream).mapToLong(ScriptSql::sizeOf).sum());
     TurnThread.beginExcuse();
     answer.add(result.changedRows()).add(result.columns().size());
     result.columns().forEach(answer::add);
@@ -45,14 +40,6 @@ final class ScriptSql {
       case 's' -> text;
       case 'b' -> Base64.getDecoder().decode(text);
       default -> null;
-    };
-  }
-
-  private static long sizeOf(Object value) {
-    return switch (value) {
-      case byte[] bytes -> bytes.length;
-      case String text -> text.length();
-      case null, default -> Long.BYTES;
     };
   }
 

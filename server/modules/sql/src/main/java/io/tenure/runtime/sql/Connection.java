@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -51,6 +52,7 @@ final class Connection {
   private long progress;
   private Database database;
   private InstantSource clock;
+  private LongConsumer roomTaker;
 
   /** Null until the first commit. */
   private Fingerprint fingerprint;
@@ -101,6 +103,7 @@ final class Connection {
     hasUndoneWrites = false;
     database = null;
     clock = null;
+    roomTaker = null;
     return hash;
   }
 
@@ -119,6 +122,15 @@ final class Connection {
 
   SqlResult run(String text, Object[] values, int mostRows, boolean mayWrite) {
     return visitFor(text, () -> runEach(text, values, mostRows, mayWrite));
+  }
+
+  /** It hears how large each result has grown, until the connection is detached. It may be null. */
+  void takeRoomThrough(LongConsumer taker) {
+    roomTaker = taker;
+  }
+
+  LongConsumer roomTaker() {
+    return roomTaker;
   }
 
   /**

@@ -61,6 +61,7 @@ public final class SqlTurn implements AutoCloseable {
       if (connection == null) {
         connect();
       }
+      connection.takeRoomThrough(state.readListener());
       SqlResult result = connection.run(text, values, mostRows, mayWrite);
       isSound = true;
       return result;

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** A prepared statement. It is used only during a {@link Visit} of its connection. */
@@ -155,12 +156,18 @@ final class Statement {
     hasInvalidText = false;
     boolean hasRow = step();
     readColumnNames();
-    // No room has been taken for these rows, so only the watchdog bounds them.
-    TurnThread.endExcuse();
+    LongConsumer roomTaker = connection.roomTaker();
+    if (roomTaker == null) {
+      // These rows take no room, so only the watchdog bounds them.
+      TurnThread.endExcuse();
+    }
     for (; hasRow && rows.size() < mostRows; hasRow = step()) {
       var row = new Object[columns.size()];
       for (int i = 0; i < row.length; i++) {
         row[i] = valueAt(i);
+        if (roomTaker != null) {
+          roomTaker.accept(resultBytes);
+        }
       }
       rows.add(row);
     }
