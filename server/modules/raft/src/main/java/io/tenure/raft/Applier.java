@@ -201,7 +201,7 @@ final class Applier implements Listener, AutoCloseable {
     if (entry.namesVoters()) {
       voters = entry.voters();
     } else {
-      engine.checkpointer.schedule.applied(entry.data().size());
+      engine.checkpointer.applied(entry.data().size());
       if (entry.index() > appliedIndex) {
         context.shared().memory().applying().run(entry.data().size(), () -> apply(entry));
       }

@@ -18,12 +18,16 @@ import java.util.concurrent.TimeUnit;
  */
 public final class Checkpointer implements AutoCloseable {
   private static final int STOP_SECONDS = 10;
+  private static final int MEASURE_DISK_EVERY_BYTES = 4 << 20;
 
   public final CheckpointFolder folder;
   public final LogRetention retention;
   final CheckpointSchedule schedule;
   private final Engine engine;
   private volatile CompletableFuture<Void> saved = CompletableFuture.completedFuture(null);
+
+  /** Only the applier uses it. */
+  private long unmeasuredBytes;
 
   Checkpointer(Engine engine) {
     long checkpointBytes = engine.context.shared().settings().checkpointBytes();
@@ -41,6 +45,16 @@ public final class Checkpointer implements AutoCloseable {
       noteSizeOf(newest);
     }
     return newest;
+  }
+
+  /** For the applier, which may wait for the disk. */
+  void applied(int entryBytes) {
+    schedule.applied(entryBytes);
+    unmeasuredBytes += entryBytes;
+    if (unmeasuredBytes >= MEASURE_DISK_EVERY_BYTES) {
+      unmeasuredBytes = 0;
+      retention.noteFreeBytes(engine.context.folder().toFile().getUsableSpace());
+    }
   }
 
   /** To be called from time to time too, since one that was held back needs no further entry. */

@@ -13,6 +13,9 @@ import java.util.Map;
  * one in place while it is being fetched. The log that is kept begins shortly before the follower's
  * position and moves on with it, so a follower whose link is faster than the writes always arrives.
  *
+ * <p>No log is kept for others once it is larger than the free space on the disk. A full disk would
+ * stop one of the two replicas that are left.
+ *
  * <p>It does no I/O and reads no clock, and any thread may use it.
  */
 public final class LogRetention {
@@ -63,6 +66,7 @@ public final class LogRetention {
   private long checkpointBytes;
   private long earlierAppliedIndex;
   private long leastSavedIndex = Long.MAX_VALUE;
+  private long freeBytes = Long.MAX_VALUE;
 
   /**
    * @param intervalBytes how much log usually lies between two checkpoints
@@ -75,6 +79,10 @@ public final class LogRetention {
   public synchronized void checkpointed(long index, long sizeBytes) {
     checkpointIndex = index;
     checkpointBytes = sizeBytes;
+  }
+
+  public synchronized void noteFreeBytes(long bytes) {
+    freeBytes = bytes;
   }
 
   /** The peer is fetching or checking a checkpoint. */
@@ -118,12 +126,13 @@ public final class LogRetention {
   synchronized boolean isWorthKeeping(long logBytes) {
     return leastSavedIndex < checkpointIndex
         && checkpointBytes > QUICKLY_COPIED_BYTES
-        && logBytes < checkpointBytes / 2;
+        && logBytes < Math.min(checkpointBytes / 2, freeBytes);
   }
 
   /** Whether the next checkpoint must wait, given how much log follows the last one. */
   synchronized boolean holdsBack(long logBytes, long nowNanos) {
     return logBytes < Math.max(alwaysAllowedBytes, MOST_LOG_PER_CHECKPOINT_BYTE * checkpointBytes)
+        && logBytes < freeBytes
         && followers.values().stream()
             .anyMatch(it -> it.savedIndex <= checkpointIndex && it.isAwaited(nowNanos));
   }

@@ -3,6 +3,7 @@ package io.tenure.raft.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +63,19 @@ class LogRetentionTest {
       }
       assertThat(head - firstKept).isLessThan(4 * shardMb);
     }
+  }
+
+  @Test
+  void theLogOutgrowsTheFreeSpace_itIsKeptForNobody() {
+    retention.checkpointed(10, 1000 * MB);
+    retention.fetching("c", 0);
+    retention.notePeers(List.of(0L));
+    retention.noteFreeBytes(400 * MB);
+
+    assertThat(retention.holdsBack(399 * MB, 0)).isTrue();
+    assertThat(retention.isWorthKeeping(399 * MB)).isTrue();
+    assertThat(retention.holdsBack(400 * MB, 0)).isFalse();
+    assertThat(retention.isWorthKeeping(400 * MB)).isFalse();
   }
 
   @Test
