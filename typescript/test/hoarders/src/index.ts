@@ -1,6 +1,6 @@
 import { DurableObject, keepsInstance } from "tenure-objects";
 
-const DOUBLES_PER_MIB = (1 << 20) / 8;
+const MEBIBYTE = Array.from({ length: (1 << 20) / 8 }, () => 0.5);
 
 @keepsInstance()
 export class Hoarder extends DurableObject {
@@ -13,7 +13,7 @@ export class Hoarder extends DurableObject {
   /** Returns how many MiB of the heap it holds. */
   grow({ mib }: { mib: number }) {
     for (let added = 0; added < mib; added++) {
-      this.#mebibytes.push(new Array<number>(DOUBLES_PER_MIB).fill(0.5));
+      this.#mebibytes.push(MEBIBYTE.slice());
     }
     return this.#mebibytes.length;
   }

@@ -68,7 +68,8 @@ class RowReaderTest {
     assertThat(loads).isGreaterThan(20);
   }
 
-  private void change(Turn turn, TreeMap<ByteString, ByteString> model, SplittableRandom random) {
+  private void change(
+      Turn turn, NavigableMap<ByteString, ByteString> model, SplittableRandom random) {
     ByteString key = anyKey(random);
     int kind = random.nextInt(100);
     if (kind < 45) {
@@ -97,7 +98,8 @@ class RowReaderTest {
     }
   }
 
-  private void compare(Turn turn, TreeMap<ByteString, ByteString> model, SplittableRandom random) {
+  private void compare(
+      Turn turn, NavigableMap<ByteString, ByteString> model, SplittableRandom random) {
     ByteString from = random.nextBoolean() ? START : anyKey(random);
     ByteString to = random.nextBoolean() ? END : anyKey(random);
     int limit = random.nextInt(8) == 0 ? Integer.MAX_VALUE : random.nextInt(5);
