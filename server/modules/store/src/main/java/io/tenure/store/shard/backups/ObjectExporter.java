@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.group.Records;
 import io.tenure.kv.Snapshot;
 import io.tenure.store.export.Exporter;
+import io.tenure.store.shard.ledger.PurgeRules;
 import io.tenure.store.shard.rows.HashedKeys;
 import io.tenure.store.shard.rows.RowKey;
 import io.tenure.store.shard.rows.Rows;
@@ -12,7 +13,9 @@ import io.tenure.wire.ExportPage;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Lease;
+import io.tenure.wire.ObjectNames;
 import io.tenure.wire.ObjectPiece;
+import io.tenure.wire.PurgeState;
 import io.tenure.wire.ReadSnapshot;
 import java.util.Optional;
 
@@ -26,13 +29,14 @@ public final class ObjectExporter implements Exporter {
       page.setKeyClock(ByteString.copyFrom(clock));
     }
     var shares = new BackedUpShares(snapshot, wanted);
-    return Exporter.fill(page, snapshot, wanted, (key, value) -> add(key, value, shares, page))
+    return Exporter.fill(
+            page, snapshot, wanted, (key, value) -> add(key, value, shares, snapshot, page))
         // A lookup in a snapshot that was closed meanwhile has found nothing.
         .filter(_ -> clock == null || snapshot.get(Rows.keyClock()) != null);
   }
 
   private static void add(
-      byte[] key, byte[] value, BackedUpShares shares, ExportPage.Builder page) {
+      byte[] key, byte[] value, BackedUpShares shares, Snapshot snapshot, ExportPage.Builder page) {
     switch (RowKey.of(key)) {
       case RowKey.Unknown _ -> throw new UnknownRowException(key);
       case RowKey.ShardRow _ -> {}
@@ -44,6 +48,7 @@ public final class ObjectExporter implements Exporter {
         piece.setKeyHashes(piece.getKeyHashes().concat(hash));
       }
       case RowKey.HashedResultRow row when hasExpired(row, value, page) -> {}
+      case RowKey.KeyResultRow row when isHandedOn(row, value, snapshot) -> {}
       case RowKey.Owned row ->
           pieceOf(row.object(), page)
               .addRows(
@@ -51,6 +56,15 @@ public final class ObjectExporter implements Exporter {
                       .setKey(UnsafeByteOperations.unsafeWrap(key))
                       .setValue(UnsafeByteOperations.unsafeWrap(value)));
     }
+  }
+
+  /** The shard that has the object has this result too, and the mark must not replace it there. */
+  private static boolean isHandedOn(RowKey.KeyResultRow row, byte[] value, Snapshot snapshot) {
+    return PurgeRules.isWithdrawn(UnsafeByteOperations.unsafeWrap(value))
+        && Records.parse(PurgeState.parser(), snapshot.get(Rows.purgeState()))
+            .getClosedPrefixesList()
+            .stream()
+            .anyMatch(prefix -> ObjectNames.hasPrefix(row.object(), prefix));
   }
 
   /** Such a row stays in the table until its whole period has expired. */
