@@ -1,8 +1,8 @@
 # Answers to calls end the caller's node
 
-A tester found it. It is open.
+A tester found it.
 
-## How it shows
+## How it showed
 
 2,000 objects each read two documents of 1 MB from another region, by calls. With a heap of 1 GiB their node ran out of memory within 16 s, in two of two runs. When as many clients read the same documents themselves, they get 429 and no node ends. No write was lost.
 
@@ -10,6 +10,14 @@ A tester found it. It is open.
 
 By reading, `Exchange` and `HostLane` take no room for an answer before they send a call. `CallJournal` keeps up to 16 MiB of answers for each waiting turn, and `Activation.account` leaves that out. `HeapMonitor` holds turns up, but the answers keep coming, and only turns could free them.
 
-## Test
+## Fix
 
-`checks/defects/limits/answers-to-calls-end-the-callers-node.js`.
+The arguments and answers of unfinished turns count against an eighth of the heap (`CallingTurns`). A new turn first reserves what both of its method's last two turns have needed. A turn that finds no room, then or for an answer, is turned away as overloaded without an outcome, like one that finds no thread. Turns that wait could have held what others need to finish, so none waits.
+
+## Cost
+
+A burst of turns with large answers now gets 429 beyond that budget, also where the heap would have held it.
+
+## Tests
+
+`CallingOverloadTest`, and `checks/defects/limits/answers-to-calls-end-the-callers-node.js`.

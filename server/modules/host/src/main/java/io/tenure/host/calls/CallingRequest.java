@@ -33,6 +33,9 @@ public abstract class CallingRequest extends KeyedRequest implements Turn.IdSour
 
   public abstract long leftNanos(long nowNanos);
 
+  /** Its type and method. */
+  public abstract String kind();
+
   /** Null unless the call is traced. */
   public abstract CallTrace trace();
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.tenure.cluster.Context;
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.calls.legacy.PlainCalls;
+import io.tenure.host.turn.CallingTurns;
 import io.tenure.host.turn.Messaging;
 import io.tenure.host.turn.OutboxRows;
 import io.tenure.host.turn.RestartedTurns;
@@ -104,10 +105,16 @@ public final class CallingTurn {
   /** Null unless an attempt is open. */
   private Transaction.Builder transaction;
 
+  /** Likewise. */
+  private CallingTurns.Place place;
+
+  private boolean wasAdmitted;
+  private boolean lacksRoom;
   private boolean isAborted;
   private Outcome refusal;
   private long deadlineNanos;
   private long ballotNanos;
+  private long sentNanos;
 
   /** Each is null unless it is under way. */
   private Exchange call;
@@ -283,13 +290,26 @@ public final class CallingTurn {
     return !origin.hasTransaction();
   }
 
-  /**
-   * A run has been cut short at a call. Returns how the turn ends if that may not be made, or null.
-   */
-  public Outcome admitWanted() {
+  /** A run has been cut short at a call. Returns false if the host has no room for it to wait. */
+  public boolean tryToWait() {
     if (!isOpen()) {
+      place = messaging.callingTurns.tryToAdmit(request.kind(), !origin.hasAge() && !wasAdmitted);
+      if (place == null) {
+        return false;
+      }
+      wasAdmitted = true;
       open();
     }
+    return place.tryToHold(journal.wanted().arguments().size());
+  }
+
+  /** Whether the host has had no room for the latest answer. */
+  public boolean lacksRoom() {
+    return lacksRoom;
+  }
+
+  /** Returns how the turn ends if the wanted call may not be made, or null. */
+  public Outcome admitWanted() {
     Optional<Outcome> excess = excess();
     if (excess.isPresent()) {
       return excess.get();
@@ -466,7 +486,8 @@ public final class CallingTurn {
   }
 
   private void send(OutgoingCall outgoing, long id, boolean isPart, Runnable resume) {
-    Duration left = Duration.ofNanos(deadlineNanos - context.nanoTime());
+    sentNanos = context.nanoTime();
+    Duration left = Duration.ofNanos(deadlineNanos - sentNanos);
     long timeoutNanos =
         NANOSECONDS.convert(Collections.min(List.of(journal.wanted().timeout(), left)));
     callNumber = outgoing.number();
@@ -632,6 +653,10 @@ public final class CallingTurn {
     } else if (plainCalls.accept(id, journal.wanted().callee(), reply, isPart)) {
       hasOutlivedKey |= reply.getStatus() == Status.KEY_EXPIRED || reply.getHasOutlivedKey();
       hasTimedOutCall |= OutgoingCall.isTimeout(reply);
+      if (OutgoingCall.isTimeout(reply) && deadlineNanos - context.nanoTime() < 2 * REPLY_NANOS) {
+        place.ranOutOfTime(sentNanos);
+      }
+      lacksRoom = !place.tryToHold(reply.getValue().size());
       hasTimeFromCallee |= outgoing.bringsTime(reply);
       if (!isPart) {
         independentCalls.add(outgoing);
@@ -782,6 +807,7 @@ public final class CallingTurn {
     if (!isOpen()) {
       return;
     }
+    place.concluded();
     if (hasPreparedCallees()) {
       activation.decisions().announce(decision);
       messaging.transactions.increment();
@@ -874,6 +900,9 @@ public final class CallingTurn {
       check.cancel();
     }
     announced.forget();
+    place.leave();
+    place = null;
+    lacksRoom = false;
     check = null;
     transaction = null;
     call = null;

@@ -48,6 +48,10 @@ final class CallOuts {
       request.setCalls(CallingTurn.begun(activation, request, turn.callJournal()));
     }
     CallingTurn calls = request.calls();
+    if (!calls.tryToWait()) {
+      turnAway(request);
+      return;
+    }
     Outcome refusal = calls.admitWanted();
     if (refusal != null) {
       FailureLog.turnEnded(request.call, refusal);
@@ -78,12 +82,21 @@ final class CallOuts {
     calls.callOut(() -> resumeAfterCalls(calls, () -> {}));
   }
 
+  /** The turn has no outcome, like one that has found no thread. */
+  private static void turnAway(Request request) {
+    request.abandonAttempt();
+    request.giveUp(
+        Replies.error(Status.OVERLOADED, "its host has too many turns that wait for calls"));
+  }
+
   private void resumeAfterCalls(CallingTurn calls, Runnable unlessAborted) {
     runner.phase = TurnRunner.Phase.READY;
     if (calls.refusal() != null) {
       runner.commit(live.newTurn(), calls.refusal());
     } else if (calls.isAborted()) {
       interrupt();
+    } else if (calls.lacksRoom()) {
+      turnAway(waiting.first());
     } else {
       unlessAborted.run();
     }

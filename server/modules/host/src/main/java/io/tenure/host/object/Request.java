@@ -327,6 +327,7 @@ public final class Request extends CallingRequest {
     return isAnswered;
   }
 
+  @Override
   public String kind() {
     if (method != null) {
       return method.kind;

@@ -3,6 +3,7 @@ package io.tenure.host.outbox;
 import io.tenure.host.outbox.RoundSettlement.Answered;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.turn.OutboxRows;
+import io.tenure.host.turn.ReceiverLines;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.wire.Call;
@@ -52,6 +53,11 @@ final class Channel {
   /** It is in a round, waits for one, or deals with a failure. */
   private boolean isActive;
 
+  private boolean wasLastRoundInVain;
+
+  /** Null unless a round is open, or waits for the receiver's other senders. */
+  private ReceiverLines.Place place;
+
   Channel(OutboxDispatcher outbox, String receiver, ChannelPosition position) {
     this.outbox = outbox;
     this.receiver = receiver;
@@ -84,6 +90,23 @@ final class Channel {
   }
 
   void startRound() {
+    place = outbox.messaging.receiverLines.placeFor(receiver, wasLastRoundInVain, this::fillRound);
+    place.ask();
+  }
+
+  /** With how many senders it waits for the receiver. That is 0 unless it does. */
+  int crowd() {
+    return place == null ? 0 : place.crowd();
+  }
+
+  /** The activation has ended. */
+  void close() {
+    if (place != null) {
+      place.leave();
+    }
+  }
+
+  private void fillRound() {
     List<OutboxItem> round = new ArrayList<>();
     int bytes = 0;
     for (OutboxItem message : unconfirmed) {
@@ -117,8 +140,9 @@ final class Channel {
             replies[index] = reply;
             if (--missing[0] == 0 && !outbox.isClosed()) {
               round.forEach(outbox.payloads::idle);
-              endRound(List.of(replies));
-              outbox.roundEnded(outbox.context.nanoTime() - sentNanos);
+              long tookNanos = outbox.context.nanoTime() - sentNanos;
+              endRound(List.of(replies), tookNanos);
+              outbox.roundEnded(tookNanos);
             }
           });
     }
@@ -154,11 +178,18 @@ final class Channel {
         .build();
   }
 
-  private void endRound(List<Reply> replies) {
+  private void endRound(List<Reply> replies, long tookNanos) {
     int count = 0;
     while (count < replies.size() && confirm(replies.get(count))) {
       count++;
     }
+    wasLastRoundInVain = count == 0 && !isFailure(replies.getFirst());
+    if (wasLastRoundInVain) {
+      place.endedInVain();
+    } else {
+      place.served(tookNanos);
+    }
+    place = null;
     roundSize = Math.clamp(2L * count, SMALLEST_ROUND, LARGEST_ROUND);
     if (count > 0) {
       backoff.reset();

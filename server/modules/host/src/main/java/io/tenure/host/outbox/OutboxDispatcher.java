@@ -54,6 +54,9 @@ public final class OutboxDispatcher {
   /** The wake-up is put off by a tenth of the time without progress, but at least by this. */
   private static final long SOONEST_WAKE_MILLIS = 3_000;
 
+  /** Senders in a long line put it off further, so that together they seldom have to. */
+  private static final long WAKE_MILLIS_PER_SENDER = 5;
+
   /** Each new receiver may need a load, and the object's calls wait meanwhile. */
   private static final int ITEMS_PER_TURN = 64;
 
@@ -212,6 +215,7 @@ public final class OutboxDispatcher {
   /** The activation has ended. */
   public void close() {
     effects.stopAll();
+    channels.values().forEach(Channel::close);
     streams.values().forEach(ResponseStream::abandon);
     payloads.close();
     messaging.pendingItems -= heldItems;
@@ -414,6 +418,15 @@ public final class OutboxDispatcher {
         + Math.clamp(stalledMillis / 10, SOONEST_WAKE_MILLIS, OutboxWakes.LATEST_MILLIS);
   }
 
+  /** It is 0 unless the outbox has nothing to do but wait behind other senders. */
+  private long millisInLine() {
+    if (heldEffects > 0 || hasUnreadItems) {
+      return 0;
+    }
+    int crowd = channels.values().stream().mapToInt(Channel::crowd).min().orElse(0);
+    return Math.min(crowd * WAKE_MILLIS_PER_SENDER, OutboxWakes.LATEST_MILLIS);
+  }
+
   long shardMillis() {
     return activation.shardMillis();
   }
@@ -510,7 +523,7 @@ public final class OutboxDispatcher {
       fill = OutboxAllowance.fillOf(head);
       wakeMillis = head.getWakeMillis();
       if (head.getItems() > 0 && needsNewWake()) {
-        wakeMillis = nextWakeMillis();
+        wakeMillis = Math.max(nextWakeMillis(), shardMillis() + millisInLine());
         rows.putHead(head.toBuilder().setWakeMillis(wakeMillis));
       }
     }

@@ -10,6 +10,7 @@ import io.tenure.flow.NodeBudget;
  * @param output commits, results and events that wait for their batch to be applied
  * @param reads pages of state and recorded results that are on their way from storage
  * @param effectResults those that wait for their hook
+ * @param answers those of the calls of unfinished turns, with their arguments
  * @param subscriptions with what their edges report of sockets
  * @param node from which large turns take their room
  */
@@ -18,6 +19,7 @@ public record HostBudgets(
     ByteBudget output,
     ByteBudget reads,
     ByteBudget effectResults,
+    ByteBudget answers,
     EdgeQuotas subscriptions,
     NodeBudget node) {
   private static final long RESERVED_BYTES = 512 << 10;
@@ -30,7 +32,7 @@ public record HostBudgets(
     return of(heapBytes, new NodeBudget(heapBytes));
   }
 
-  /** Calls and the results of effects do not count for the node, since only turns free them. */
+  /** Calls, answers and effects' results do not count for the node, since only turns free them. */
   public static HostBudgets of(long heapBytes, NodeBudget node) {
     var budgets =
         new HostBudgets(
@@ -38,6 +40,7 @@ public record HostBudgets(
             new ByteBudget(RESERVED_BYTES, 32 << 20, heapBytes / 8),
             new ByteBudget(RESERVED_BYTES, 32 << 20, heapBytes / 16),
             new ByteBudget(RESERVED_BYTES, heapBytes / 6, heapBytes / 6),
+            new ByteBudget(RESERVED_BYTES, heapBytes / 8, heapBytes / 8),
             new EdgeQuotas(heapBytes / 4),
             node);
     // Until a commit is applied, its object has a copy that cannot be evicted.

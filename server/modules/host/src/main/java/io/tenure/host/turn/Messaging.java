@@ -24,6 +24,9 @@ public final class Messaging {
   public final HeardTime time = new HeardTime();
   public final RestartedTurns restartedTurns = new RestartedTurns();
 
+  public final ReceiverLines receiverLines;
+  public final CallingTurns callingTurns;
+
   /** For the results of effects that wait for their hook. */
   public final Limiter effectResults;
 
@@ -82,6 +85,8 @@ public final class Messaging {
     this.router = time.carriedBy(router);
     this.effectThreads = effectThreads;
     this.shardClocks = new ShardClocks(context.loop());
+    this.receiverLines = new ReceiverLines(context.loop());
+    this.callingTurns = new CallingTurns(context.loop(), memory.buffers().answers().newLimiter());
     this.ageClock = new AgeClock(context.loop());
     this.misfits = new Failures("a message", context::nanoTime);
     this.refusedCalls = new Failures("a turn", context::nanoTime);

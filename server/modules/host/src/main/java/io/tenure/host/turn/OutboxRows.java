@@ -79,7 +79,7 @@ public record OutboxRows(TurnState state) {
    */
   public long append(OutboxItem.Builder row, long epoch, long wakeMillis) {
     OutboxHead.Builder head = head().toBuilder();
-    if (head.getItems() == 0) {
+    if (head.getItems() == 0 || wakeMillis < head.getWakeMillis()) {
       head.setWakeMillis(wakeMillis);
     }
     long number = head.getLastNumber() + 1;

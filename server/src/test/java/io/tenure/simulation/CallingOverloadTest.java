@@ -1,0 +1,132 @@
+package io.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.api.Cell;
+import io.tenure.api.DurableObject;
+import io.tenure.api.ReadOnly;
+import io.tenure.edge.Code;
+import io.tenure.wire.Call;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Many objects on one host each run a turn that waits for its calls. */
+class CallingOverloadTest {
+  private static final int CLIENTS = 400;
+
+  public static final class Folder extends DurableObject {
+    private final Cell<Long> sums = cell("sums", 0L);
+
+    public void sum(int reads, int length, String last) {
+      for (int i = 0; i < reads; i++) {
+        object(Folder.class, "document").call(Folder::text, length);
+      }
+      object(Folder.class, last).call(Folder::text, 0);
+      sums.update(n -> n + 1);
+    }
+
+    @ReadOnly
+    public String text(int length) {
+      return "x".repeat(length);
+    }
+
+    @ReadOnly
+    public long sums() {
+      return sums.get();
+    }
+  }
+
+  private final Map<Code, Integer> answers = new EnumMap<>(Code.class);
+  private final Workbench bench = new Workbench(1, Folder.class);
+  private boolean repeats = true;
+
+  @BeforeEach
+  void useTheRegionWithOneHost() {
+    bench.home = "c";
+    bench.cluster.network.hasHiccups = false;
+    bench.cluster.groups.forEach(group -> group.dropsWork = false);
+    bench.cluster.fixedTurnNanos = 5_000_000;
+    bench.world.runFor(5000);
+  }
+
+  /** The document serves 200 reads a second, which are ten turns. */
+  @Test
+  void tooManyShareACallee_theExcessIsRefused_andTheRestSucceed() {
+    startClients(Map.of("reads", 19, "length", 1, "last", "document"));
+    bench.world.runFor(30_000);
+    answers.clear();
+    bench.world.runFor(120_000);
+
+    assertThat(answers).containsKey(Code.OVERLOADED);
+    assertThat(answers.getOrDefault(Code.OK, 0)).isGreaterThan(120 * 10 * 2 / 3);
+  }
+
+  @Test
+  void oneCalleeDoesNotAnswer_noTurnIsRefusedForThat() {
+    bench.cluster.network.loses = CallingOverloadTest::isForLedger;
+    startClients(Map.of("reads", 1, "length", 1, "last", "ledger"));
+    bench.world.runFor(40_000);
+
+    assertThat(answers).isNotEmpty().doesNotContainKey(Code.OVERLOADED);
+  }
+
+  @Test
+  void theirAnswersWouldFillTheHeap_theExcessIsRefused_andEachRetryAppliesOnce() {
+    bench.cluster.heapBytes = 64 << 20;
+    bench.restartHosts();
+    bench.world.runFor(5000);
+    Set<String> holders = new HashSet<>();
+    bench.cluster.network.loses =
+        it -> {
+          if (isForLedger(it)) {
+            holders.add(((Call) it).getOrigin().getObject());
+          }
+          return isForLedger(it);
+        };
+    repeats = false;
+    startClients(Map.of("reads", 1, "length", 200_000, "last", "ledger"));
+    bench.world.runFor(4500);
+
+    // Each of a simulated host's two loops has budgets of its own.
+    assertThat(holders.size() * 200_000L).isBetween(1L, 2 * bench.cluster.heapBytes / 8);
+    assertThat(answers).containsKey(Code.OVERLOADED);
+
+    bench.cluster.network.loses = _ -> false;
+    bench.world.runFor(60_000);
+    assertThat(answers).containsEntry(Code.OK, CLIENTS);
+    for (int i = 0; i < CLIENTS; i++) {
+      assertThat(bench.call("folder/" + i, "sums", Map.of()).asLong()).isOne();
+    }
+  }
+
+  private static boolean isForLedger(Object message) {
+    return message instanceof Call call && call.getObject().equals("folder/ledger");
+  }
+
+  private void startClients(Map<String, ?> arguments) {
+    for (int i = 0; i < CLIENTS; i++) {
+      ask("folder/" + i, arguments, 0);
+    }
+  }
+
+  private void ask(String folder, Map<String, ?> arguments, int number) {
+    bench.send(
+        folder,
+        "sum",
+        arguments,
+        "key-" + number,
+        result -> {
+          answers.merge(result.code(), 1, Integer::sum);
+          if (result.code() != Code.OK) {
+            bench.world.after(
+                bench.world.nanosBetween(1000, 2000), () -> ask(folder, arguments, number));
+          } else if (repeats) {
+            ask(folder, arguments, number + 1);
+          }
+        });
+  }
+}
