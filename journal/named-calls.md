@@ -48,6 +48,8 @@ An alarm got new keys with each throw, so [its named calls applied again](bugs/n
 | It keeps them once any attempt has sent a named call | A charge that is declined and audited would stand for good, although nothing was paid |
 | It saves each named call, and keeps its keys unless all of them have failed | Built |
 
+The same holds for [an unnamed call whose callee makes a named one](bugs/unnamed-callee-repeats-its-named-call.md).
+
 ## A deploy that changes a name
 
 A new name is the documented way to make a call again, and new code may also add a second call to the same method before the first. Either has the same trace as a renamed call: a name that no attempt has used, with the same callee and method as one that is outstanding. A host that took it for a repeat would drop a real payment, and one that held the turn would stop such code for good. So the name is the call's identity, as a key is a request's, and this is not mended.

@@ -24,13 +24,19 @@ class ThrowingAlarmTest {
 
     @Override
     protected void onAlarm(Alarm alarm) {
-      if (alarm.name().equals("throws early") && alarm.attempt() == 2) {
+      if (alarm.name().endsWith("throws early") && alarm.attempt() == 2) {
         throw new IllegalStateException("before the charge");
       }
       switch (alarm.name()) {
         case "callee" -> at("broker").call(Biller::charge);
         case "independent callee" -> at("broker").independently("bill").call(Biller::charge);
-        case "unnamed callee" -> at("broker").independently().call(Biller::charge);
+        case "unnamed callee", "unnamed callee, and throws early" ->
+            at("broker").independently().call(Biller::charge);
+        case "callee's unnamed callee" -> at("agent").call(Biller::passOnIndependently);
+        case "two unnamed callees" -> at("agent").independently().call(Biller::passOnIndependently);
+        case "unnamed callee's callee" -> at("agent").independently().call(Biller::passOn);
+        case "no name at all" -> at("agent").independently().call(Biller::count);
+        case "unnamed callee ships" -> at("agent").independently().call(Biller::chargeAndShip);
         case "ships" -> {
           charge();
           at("stock").independently("ship").call(Biller::add, -1L);
@@ -67,6 +73,24 @@ class ThrowingAlarmTest {
       at("card").independently("charge").call(Biller::add, 1L);
     }
 
+    public void passOn() {
+      at("broker").call(Biller::charge);
+    }
+
+    public void passOnIndependently() {
+      count();
+      at("broker").independently().call(Biller::charge);
+    }
+
+    public void count() {
+      at("audit").independently().call(Biller::add, 1L);
+    }
+
+    public void chargeAndShip() {
+      charge();
+      at("stock").independently("ship").call(Biller::add, -1L);
+    }
+
     public void add(long amount) {
       if (balance.update(it -> it + amount) < 0) {
         throw new Rejected("declined");
@@ -86,23 +110,35 @@ class ThrowingAlarmTest {
   private final Workbench bench = new Workbench(1, Biller.class);
 
   @ParameterizedTest
-  @ValueSource(strings = {"itself", "throws early", "callee", "independent callee"})
+  @ValueSource(
+      strings = {
+        "itself",
+        "throws early",
+        "callee",
+        "independent callee",
+        "unnamed callee",
+        "unnamed callee, and throws early",
+        "callee's unnamed callee",
+        "two unnamed callees",
+        "unnamed callee's callee"
+      })
   void itThrowsAfterANamedCall_thatAppliesOnce(String way) {
     run(way);
 
     assertThat(balanceOf("x")).isOne();
     assertThat(balanceOf("card")).isOne();
+    assertThat(balanceOf("audit")).isLessThan(2);
   }
 
   @Test
-  void itsOwnCallHasNoName_eachAttemptIsANewTurnOfTheCallee() {
-    run("unnamed callee");
+  void noCallHasAName_eachAttemptIsANewTurnOfTheCallee() {
+    run("no name at all");
 
-    assertThat(balanceOf("card")).isEqualTo(4);
+    assertThat(balanceOf("audit")).isEqualTo(4);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"ships", "refunds"})
+  @ValueSource(strings = {"ships", "refunds", "unnamed callee ships"})
   void aLaterCallIsRejectedForAWhile_itGetsPastThat_andHasChargedOnce(String way) {
     run(way);
 

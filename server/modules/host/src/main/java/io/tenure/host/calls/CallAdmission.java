@@ -6,7 +6,9 @@ import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.wire.CallLog;
+import io.tenure.wire.Formats;
 import io.tenure.wire.KeyedCall;
+import io.tenure.wire.SavedCalls;
 import io.tenure.wire.Transaction;
 import java.util.HashSet;
 import java.util.List;
@@ -53,6 +55,10 @@ final class CallAdmission {
       transaction
           .putAllFirstFingerprints(earlier.log().getFirstFingerprintsMap())
           .putAllSavedReadings(unnamed.readings());
+    } else if (request.alarm() != null
+        && root.tenancy().context().layout().map().getFormat() >= Formats.SIXTH) {
+      transaction.setSavedByAlarm(
+          SavedCalls.newBuilder().addAllHashes(earlier.log().getNamedCallsList()));
     }
   }
 
@@ -69,7 +75,9 @@ final class CallAdmission {
 
   /** If it returns false, the attempt has to end: with the {@link #refusal}, or else be aborted. */
   boolean admits(KeyedCall call, List<String> keysToRetry) {
-    if (keysToRetry.contains(call.getKey()) && !retried.add(call.getKey())) {
+    if (!call.getLeadsToNamedCall()
+        && keysToRetry.contains(call.getKey())
+        && !retried.add(call.getKey())) {
       // A callee's call was sent twice, and its first run may since have paid a fallback.
       return false;
     }

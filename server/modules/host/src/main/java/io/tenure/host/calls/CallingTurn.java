@@ -215,6 +215,11 @@ public final class CallingTurn {
     return isAborted;
   }
 
+  /** Whether it was aborted at a named call that its alarm has {@linkplain AlarmKeys barred}. */
+  public boolean wantsNamedCall() {
+    return isOpen() && transaction.getProgress().getWantsNamedCall();
+  }
+
   /** Null unless the turn has to end with this at a call, and not run again. */
   public Outcome refusal() {
     return refusal;
@@ -385,7 +390,11 @@ public final class CallingTurn {
    */
   private boolean isTakenForARead(ObjectCall wanted) {
     boolean mayBeARepeat = request.isSavedWork() || transaction.getFollowsPlainCalls();
-    return (!mayBeARepeat || needsAName(wanted)) && !hasMistakenAWrite && isReadOnlyHere(wanted);
+    return (!mayBeARepeat || needsAName(wanted)) && seemsToOnlyRead(wanted);
+  }
+
+  private boolean seemsToOnlyRead(ObjectCall wanted) {
+    return !hasMistakenAWrite && isReadOnlyHere(wanted);
   }
 
   private boolean isReadOnlyHere(ObjectCall wanted) {
@@ -449,14 +458,22 @@ public final class CallingTurn {
       transaction.getProgressBuilder().setWantsRootKeys(true);
       isAborted = true;
       resume.run();
+    } else if (wanted.isNamed() && origin.getBarsNamedCalls() && !seemsToOnlyRead(wanted)) {
+      transaction.getProgressBuilder().setWantsNamedCall(true);
+      isAborted = true;
+      resume.run();
     } else {
       address(outgoing, isPart);
-      Runnable send = () -> send(outgoing, id, isPart, resume);
-      if (wanted.isIndependent() && mayWrite(wanted)) {
-        checkBeforeIndependentCall(outgoing, () -> (isAborted ? resume : send).run());
-      } else {
-        send.run();
-      }
+      announceAndSend(outgoing, id, isPart, resume);
+    }
+  }
+
+  private void announceAndSend(OutgoingCall outgoing, long id, boolean isPart, Runnable resume) {
+    Runnable send = () -> send(outgoing, id, isPart, resume);
+    if (wantsPlainWrite()) {
+      checkBeforeIndependentCall(outgoing, () -> (isAborted ? resume : send).run());
+    } else {
+      send.run();
     }
   }
 
@@ -474,8 +491,15 @@ public final class CallingTurn {
         outgoing.exchange(
             timeoutNanos,
             reply -> {
-              answered(outgoing, id, isPart, reply);
-              resume.run();
+              if (reply.getProgress().getWantsNamedCall() && !origin.getBarsNamedCalls()) {
+                call = null;
+                hasAppliedPlainCall = true;
+                outgoing.allowNamedCalls();
+                announceAndSend(outgoing, id, isPart, resume);
+              } else {
+                answered(outgoing, id, isPart, reply);
+                resume.run();
+              }
             });
     call.start();
   }
@@ -494,7 +518,7 @@ public final class CallingTurn {
 
   private KeyedCall announcementOf(OutgoingCall outgoing) {
     KeyedCall.Builder announcement = outgoing.announcement(transaction.getProgress());
-    if (!hasMistakenAWrite && isReadOnlyHere(journal.wanted())) {
+    if (seemsToOnlyRead(journal.wanted())) {
       return announcement.setChangedNothing(true).clearFollowsRandomId().build();
     } else if (!request.keepsIndependentFailures()) {
       announcement.addAllFollowsFailures(HookFailures.failuresIn(transaction.getProgress()));
@@ -571,6 +595,9 @@ public final class CallingTurn {
       outgoing.passOnTime();
     }
     outgoing.setAge(age);
+    if (origin.getBarsNamedCalls()) {
+      outgoing.barNamedCalls();
+    }
     if (isPart) {
       TurnKeys own = request.keys();
       outgoing.makePartOf(transaction, hasAppliedPlainCall ? orSpare(own) : own, journal);
@@ -591,6 +618,9 @@ public final class CallingTurn {
       outgoing.deriveKeysFromRoot(transaction);
     }
     outgoing.setInsists(transaction.getKeysToRetryList().contains(outgoing.key()));
+    if (!outgoing.isKeyedByName && AlarmKeys.mayLose(outgoing.key(), transaction)) {
+      outgoing.barNamedCalls();
+    }
   }
 
   private TurnKeys independentKeys() {

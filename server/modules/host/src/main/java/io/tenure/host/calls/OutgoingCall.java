@@ -48,6 +48,7 @@ final class OutgoingCall {
   private final ObjectCall wanted;
   private final Call.Builder call = Call.newBuilder();
   private final ObjectOrigin.Builder origin = ObjectOrigin.newBuilder();
+  private boolean leadsToNamedCall;
 
   OutgoingCall(
       CallingObject caller,
@@ -129,6 +130,16 @@ final class OutgoingCall {
 
   void keepIndependentFailures() {
     origin.setKeepsIndependentFailures(true);
+  }
+
+  void barNamedCalls() {
+    origin.setBarsNamedCalls(true);
+  }
+
+  /** The call is to be announced and sent again. */
+  void allowNamedCalls() {
+    leadsToNamedCall = true;
+    origin.setBarsNamedCalls(false).setCallNumber(caller.nextId());
   }
 
   void setAge(TurnAge age) {
@@ -216,6 +227,7 @@ final class OutgoingCall {
   KeyedCall.Builder announcement(CallProgress progress) {
     return keyed()
         .setKind(UnnamedCalls.kindOf(wanted))
+        .setLeadsToNamedCall(leadsToNamedCall)
         .setFollowsRandomId(progress.getHasRandomId());
   }
 
@@ -241,6 +253,9 @@ final class OutgoingCall {
     }
     if (!reply.getRefusalOfNames().isEmpty()) {
       after.setRefusal(reply.getRefusalOfNames());
+    }
+    if (reply.getProgress().getWantsNamedCall()) {
+      after.setWantsNamedCall(true);
     }
     boolean mayBeRecorded =
         origin.hasTransaction()
