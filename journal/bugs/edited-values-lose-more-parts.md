@@ -12,10 +12,18 @@ A tester found these in lines of an export that were edited and kept their notes
 
 The cost is that a line with any constant, such as a Kotlin `object`, is refused until its note is removed. A class that has only constants then still gets its instance back.
 
+## A second round
+
+| How it showed | Fix |
+|---|---|
+| A member that was 0 or `false` counted as set, so its value could not be replaced once a deploy had removed it | The export notes a name whose members are all unset, and the import stores the notes behind the JSON. To assume it would let an older jar erase a zero whose member has another default |
+| An `EnumSet` or `EnumMap` under `Set` or `Map` came back linked | The line is refused. A shape does not say whether the type itself is an `EnumSet`, so that is refused too until its note is removed |
+| A null `Optional` came back empty | A null is refused there unless the notes name an `Optional` in its place, and no null beside it |
+| A `YearMonth` after 9999 was unreadable | It is parsed with the sign that its text lacks |
+| TypeScript lost an invalid `Date` and an `undefined` entry of a `Record`, and an object without a prototype got one | Each is noted, and refused |
+
 ## What is left
 
-- A member that is 0 or `false` counts as set. So once a deploy or a rollback has removed it, a write that replaces the value fails. Whether it was unset depends on the writer's class, and the stored JSON has no place for that. To assume it would let an older jar erase a zero whose member has another default.
-- An `EnumSet` or `EnumMap` that is declared as `Set` or `Map` comes back linked, and a null `Optional` comes back empty.
-- Seen once each: a `YearMonth` after 9999 is unreadable, and a declared `PriorityQueue` is refused. In TypeScript, an invalid `Date` and an `undefined` entry of a `Record` are lost, and an object without a prototype gets one.
+A Java value without notes is read by Jackson. An export of 0.4.0 has none, and its edited line looks just like one whose value was stored as JSON text, or one that was written by hand. Whether a `1` under `Object` was a `Long` is in none of its bytes once `stored` has gone. To refuse all such values would refuse those lines too, whose meaning is certain. A declared `PriorityQueue` is refused needlessly.
 
-The tests are `EditedJavaValueTest`, which has expected failures for the first two, and `ImportedFieldTest`. The scripts are `checks/defects/third-fixes/edited-value-*.js`.
+The tests are `EditedJavaValueTest` and `ImportedFieldTest`, which has an expected failure for a value without notes. The scripts are `checks/defects/third-fixes/edited-value-*.js`.

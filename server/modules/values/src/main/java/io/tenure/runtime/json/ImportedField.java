@@ -84,7 +84,7 @@ public final class ImportedField {
         shapesOf(version).stream().filter(it -> JavaForms.mayShowAs(it, value)).toList();
     require(!fitting.isEmpty(), "it does not fit its declared type");
     fitting.forEach(it -> JavaDoubts.requireNone(value, it, notes));
-    return ValueCodec.ofShownJson(ByteString.copyFromUtf8(json), version);
+    return ValueCodec.ofShownJson(json, notes.unshown(), version);
   }
 
   /** For a value that names no version. */

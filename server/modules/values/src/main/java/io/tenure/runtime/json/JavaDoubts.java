@@ -9,6 +9,7 @@ import io.tenure.runtime.values.Tree.Members;
 import io.tenure.runtime.values.Tree.Text;
 import io.tenure.runtime.values.TypeShapes;
 import io.tenure.runtime.values.Unshown;
+import io.tenure.runtime.values.ValueJson;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +30,8 @@ final class JavaDoubts {
                   "ConcurrentSkipListSet",
                   "KeySetView",
                   "CopyOnWriteArraySet"),
-          "Set", Set.of("TreeSet", "ConcurrentSkipListSet"),
-          "Map", Set.of("TreeMap", "ConcurrentSkipListMap"),
+          "Set", Set.of("TreeSet", "EnumSet", "ConcurrentSkipListSet"),
+          "Map", Set.of("TreeMap", "EnumMap", "ConcurrentSkipListMap"),
           "Queue", Set.of("PriorityQueue"),
           "java.util.Date", Set.of("Timestamp", "Time", "java.sql.Date"));
 
@@ -51,7 +52,9 @@ final class JavaDoubts {
     for (Unshown part : notes.unshown()) {
       refuseIf(part.isBeyondAnyType(), part);
       String place = part.place();
-      while (doubts.within.putIfAbsent(place, part) == null && place.endsWith(Unshown.ELEMENT)) {
+      while (part.needsAType()
+          && doubts.within.putIfAbsent(place, part) == null
+          && place.endsWith(Unshown.ELEMENT)) {
         place = place.substring(0, place.length() - Unshown.ELEMENT.length());
       }
     }
@@ -60,6 +63,7 @@ final class JavaDoubts {
 
   private void check(Tree value, Shape shape, String place) {
     if (value.equals(Tree.NULL) && !isUndeclared(shape)) {
+      checkNull(shape, place);
       return;
     }
     Map<String, Tree> members = value instanceof Members it ? it.byName() : Map.of();
@@ -82,6 +86,28 @@ final class JavaDoubts {
                           .orElseGet(Shape.Any::new),
                       name));
       default -> {}
+    }
+  }
+
+  /** Where the type has an {@code Optional} or the like, a null becomes an empty one. */
+  private void checkNull(Shape shape, String place) {
+    String kind =
+        switch (shape) {
+          case Shape.Container container -> container.name();
+          case Shape.Scalar(String name) -> name.substring(name.lastIndexOf('.') + 1);
+          default -> "";
+        };
+    if (!ValueJson.EMPTY_AS_NULL.contains(kind)) {
+      return;
+    }
+    var none = new Unshown(Unshown.NULL, place);
+    refuseIf(notes.has(none), none);
+    var empty = new Unshown(kind, place);
+    if (!notes.has(empty)) {
+      throw new IllegalArgumentException(
+          Limits.shorten(
+              "it has a null that would become an empty %s. Change it by a method, or add the note \"%s\""
+                  .formatted(kind, empty)));
     }
   }
 

@@ -26,6 +26,9 @@ final class Marks {
   /** The kind of {@link Unshown} for a Map's key that is shown as text which holds its JSON. */
   static final String KEY = "key";
 
+  /** The kind for an object that has an undefined member, which its JSON leaves out. */
+  static final String UNDEFINED_ENTRY = "undefined entry";
+
   static final Tree UNDEFINED = of("undefined", new Text("undefined"));
 
   /** The host's maps and logs take no null. */
@@ -166,10 +169,18 @@ final class Marks {
     Tree content = kind.isEmpty() ? stored : ((Members) stored).byName().get("v");
     switch (kind) {
       case "null" -> {}
-      case "Object", "Dictionary" -> findAmongMembers(pairsIn(content), found);
+      case "Object", "Dictionary" -> {
+        if (kind.equals("Dictionary")) {
+          found.accept(new Unshown(Unshown.NO_PROTOTYPE, place));
+        }
+        findAmongMembers(pairsIn(content), place, found);
+      }
+      case "Date" ->
+          found.accept(
+              new Unshown(plain(stored).equals(Tree.NULL) ? Unshown.INVALID_DATE : kind, place));
       case "" -> {
         if (stored instanceof Members(Map<String, Tree> members)) {
-          findAmongMembers(members, found);
+          findAmongMembers(members, place, found);
         } else {
           partsOf(stored).forEach(it -> findUnshown(it, place, found));
         }
@@ -190,10 +201,13 @@ final class Marks {
     return !(plain(as(Items.class, pair).all().getFirst()) instanceof Text);
   }
 
-  private static void findAmongMembers(Map<String, Tree> members, Consumer<Unshown> found) {
+  private static void findAmongMembers(
+      Map<String, Tree> members, String place, Consumer<Unshown> found) {
     members.forEach(
         (name, member) -> {
-          if (!kindOf(member).equals("undefined")) {
+          if (kindOf(member).equals("undefined")) {
+            found.accept(new Unshown(UNDEFINED_ENTRY, place));
+          } else {
             findUnshown(member, name, found);
           }
         });

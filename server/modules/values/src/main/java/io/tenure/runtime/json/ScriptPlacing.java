@@ -74,6 +74,9 @@ final class ScriptPlacing {
   /** Throws an {@link IllegalArgumentException} that names the part which does not fit. */
   static Tree of(Tree value, List<Shape> table, Notes notes) {
     try {
+      for (Unshown part : notes.unshown()) {
+        require(!part.isBeyondAnyType(), part.objection());
+      }
       return notes.addTo(new ScriptPlacing(table, notes).place(value, 0).stored());
     } catch (Misfit e) {
       String part = e.path.isEmpty() ? "it" : "its '%s'".formatted(e.path.substring(1));
@@ -330,6 +333,8 @@ final class ScriptPlacing {
               || declared.getValue().ifAbsent() != Shape.IfAbsent.UNKNOWN,
           "lacks '" + declared.getKey() + "'");
     }
+    var lost = new Unshown(Marks.UNDEFINED_ENTRY, member);
+    require(shape.others().isEmpty() || !notes.has(lost), lost.objection());
     requireNoRenamedMember(members, shape);
     Map<String, Tree> stored = new LinkedHashMap<>();
     long cost = 0;

@@ -42,19 +42,13 @@ final class Notes {
 
   /** Reads from the end of a value to the end of the bytes. */
   static Notes read(ByteSource in) {
-    Notes notes = readNames(in);
-    for (int offset = 0; !in.isAtEnd(); ) {
-      offset += in.readCount();
-      notes.unset.set(offset);
-    }
-    return notes;
-  }
-
-  /** The same without the unset members. */
-  static Notes readNames(ByteSource in) {
     var notes = new Notes();
     for (int count = in.isAtEnd() ? 0 : in.readCount(); count > 0; count--) {
       notes.addSingleton(in.readCount(), in.readText());
+    }
+    for (int offset = 0; !in.isAtEnd(); ) {
+      offset += in.readCount();
+      notes.unset.set(offset);
     }
     return notes;
   }

@@ -52,6 +52,9 @@ public final class ShownJson {
   private static final Set<String> NO_NUMBERS = Set.of("NaN", "Infinity", "-Infinity");
   private static final Pattern WHOLE_NUMBER = Pattern.compile("-?[0-9]+");
 
+  /** A member that was unset and is none of these has been edited. */
+  private static final Set<String> EMPTY = Set.of("null", "false", "0", "0.0", "\"\"", "[]", "{}");
+
   private static final Set<Class<?>> EMPTY_IF_NULL =
       Set.of(
           Optional.class,
@@ -60,7 +63,10 @@ public final class ShownJson {
           OptionalLong.class,
           OptionalDouble.class);
 
-  /** Any other converted class is shown as the simpler value that stands for it. */
+  /**
+   * Any other converted class is shown as the simpler value that stands for it. A {@code YearMonth}
+   * writes a year of five digits without the sign that its parser demands.
+   */
   private static final Map<Class<?>, Function<Tree, Object>> PARSERS =
       Map.ofEntries(
           entry(Json.class, it -> JsonTexts.trusted(it.toString())),
@@ -73,7 +79,9 @@ public final class ShownJson {
           entry(LocalDate.class, it -> LocalDate.parse(textOf(it))),
           entry(LocalTime.class, it -> LocalTime.parse(textOf(it))),
           entry(Year.class, it -> Year.of(Integer.parseInt(textOf(it)))),
-          entry(YearMonth.class, it -> YearMonth.parse(textOf(it))),
+          entry(
+              YearMonth.class,
+              it -> YearMonth.parse(textOf(it).replaceFirst("^(?=[0-9]{5})", "+"))),
           entry(GregorianCalendar.class, ShownJson::calendarOf));
 
   /** The types of those simpler values that their JSON does not show. */
@@ -91,11 +99,15 @@ public final class ShownJson {
   private final ByteSink out = new ByteSink(ValueCodec.MAX_CONTENTS_BYTES);
   private final Notes notes = new Notes();
 
-  private ShownJson() {}
+  private final Set<Unshown> unshown;
+
+  private ShownJson(Set<Unshown> unshown) {
+    this.unshown = unshown;
+  }
 
   /** Throws {@link UnfitValue} if the type has no such value. */
-  static ByteString toTagged(String json, DeclaredType type) {
-    var shown = new ShownJson();
+  static ByteString toTagged(String json, Set<Unshown> unshown, DeclaredType type) {
+    var shown = new ShownJson(unshown);
     try {
       shown.out.writeByte(ValueCodec.MARKER);
       shown.out.writeByte(ValueCodec.FIRST_VERSION);
@@ -191,7 +203,11 @@ public final class ShownJson {
           }
           try {
             if (index < 0) {
-              // The reader skips it, and asks only whether it is null.
+              // The reader skips it, and asks only whether it is null or unset.
+              if (unshown.contains(new Unshown(Unshown.UNSET, name))
+                  && EMPTY.contains(value.toString())) {
+                notes.addUnset(out.size());
+              }
               out.writeByte(value.equals(Tree.NULL) ? Tag.NULL : Tag.TRUE);
             } else if (struct.members[index].isLock && value.equals(new Members(Map.of()))) {
               out.writeByte(Tag.STRUCT);

@@ -23,6 +23,15 @@ public record Unshown(String kind, String place) {
   static final String CONSTANT = "constant";
   static final String NULL_KEY = "null key";
 
+  public static final String INVALID_DATE = "invalid Date";
+  public static final String NO_PROTOTYPE = "object without a prototype";
+
+  /** A null beside an {@code Optional} or the like, which is shown as null if it is empty. */
+  public static final String NULL = "null";
+
+  /** Every member of that name had its empty default, so that older code may drop it. */
+  static final String UNSET = "unset";
+
   private static final String BETWEEN = " at ";
 
   /** The reverse of {@link #toString}. Empty for any other note. */
@@ -34,7 +43,13 @@ public record Unshown(String kind, String place) {
   }
 
   public boolean isBeyondAnyType() {
-    return List.of(SHARED, ORDER, SUBTYPE, CONSTANT, NULL_KEY).contains(kind);
+    return List.of(SHARED, ORDER, SUBTYPE, CONSTANT, NULL_KEY, INVALID_DATE, NO_PROTOTYPE)
+        .contains(kind);
+  }
+
+  /** Whether a part that has no declared type would come back as something else. */
+  public boolean needsAType() {
+    return !kind.equals(UNSET) && !kind.equals(NULL);
   }
 
   /** Continues a sentence about the value or a part of it. */

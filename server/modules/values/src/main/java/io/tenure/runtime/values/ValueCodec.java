@@ -5,9 +5,13 @@ import io.tenure.api.Json;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.shapes.Shape;
 import java.lang.reflect.Type;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Stores the values of one declared type.
@@ -16,7 +20,7 @@ import java.util.function.Consumer;
  * field from 1. A tagged value follows, and then any {@link Notes}. Anything without the marker is
  * JSON text, of version 1. Early releases stored all values so, and a field of type {@link Json}
  * still does. An import stores JSON of a later version under {@link Tag#JSON}, and an edited value
- * under {@link Tag#SHOWN_JSON}.
+ * under {@link Tag#SHOWN_JSON}. There a zero byte and the text of each {@link Unshown} part follow.
  */
 public final class ValueCodec {
   public static final int FIRST_VERSION = 1;
@@ -28,6 +32,9 @@ public final class ValueCodec {
   static final int MARKER = 0x01;
 
   private static final int TAG_AT = 2;
+
+  /** No JSON text has it. */
+  private static final String BEFORE_NOTE = "\0";
 
   private static final ByteString JSON_NULL = ByteString.copyFromUtf8("null");
 
@@ -65,8 +72,18 @@ public final class ValueCodec {
   }
 
   /** The same for JSON that has the fields of a tagged value, as {@link ValueJson} shows them. */
-  public static ByteString ofShownJson(ByteString json, int version) {
-    return tagged(Tag.SHOWN_JSON, json, version);
+  public static ByteString ofShownJson(String json, List<Unshown> unshown, int version) {
+    String text = json + unshown.stream().map(it -> BEFORE_NOTE + it).collect(Collectors.joining());
+    return tagged(Tag.SHOWN_JSON, ByteString.copyFromUtf8(text), version);
+  }
+
+  /** What {@link #ofShownJson} was given. It is empty for any other value. */
+  static Set<Unshown> unshownIn(ByteString stored) {
+    String text = isShownJson(stored) ? stored.toStringUtf8() : "";
+    return Arrays.stream(text.split(BEFORE_NOTE, -1))
+        .skip(1)
+        .flatMap(it -> Unshown.parse(it).stream())
+        .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
   private static ByteString tagged(int tag, ByteString json, int version) {
@@ -88,7 +105,14 @@ public final class ValueCodec {
       return stored;
     }
     int tag = stored.size() > TAG_AT ? stored.byteAt(TAG_AT) : Tag.NULL;
-    return tag == Tag.JSON || tag == Tag.SHOWN_JSON ? stored.substring(TAG_AT + 1) : null;
+    if (tag != Tag.JSON && tag != Tag.SHOWN_JSON) {
+      return null;
+    }
+    int end = TAG_AT + 1;
+    while (end < stored.size() && stored.byteAt(end) != 0) {
+      end++;
+    }
+    return stored.substring(TAG_AT + 1, end);
   }
 
   /**
@@ -144,7 +168,8 @@ public final class ValueCodec {
     } else if (isJson) {
       return json.equals(JSON_NULL) ? null : JsonTexts.trusted(json.toStringUtf8());
     } else if (isShownJson(stored)) {
-      return read(ShownJson.toTagged(json.toStringUtf8(), type), isMigrating, onDropped);
+      return read(
+          ShownJson.toTagged(json.toStringUtf8(), unshownIn(stored), type), isMigrating, onDropped);
     }
     return StoredJson.read(json.toStringUtf8(), type.generic);
   }

@@ -7,8 +7,11 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalAmount;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +35,10 @@ public final class ValueJson {
   private static final List<Class<?>> SHOWN_AS_TEXT =
       List.of(TemporalAccessor.class, TemporalAmount.class, UUID.class);
 
+  /** The kinds that are shown as null if they are empty. */
+  public static final Set<String> EMPTY_AS_NULL =
+      Set.of("Optional", "AtomicReference", "OptionalInt", "OptionalLong", "OptionalDouble");
+
   private final byte[] bytes;
   private final ByteSource in;
   private final StringBuilder text = new StringBuilder();
@@ -41,6 +48,11 @@ public final class ValueJson {
 
   /** The place of each record or instance of a class, by its offset. */
   private final Map<Integer, String> structs = new HashMap<>();
+
+  /** The offsets of all members' values, by their names. */
+  private final Map<String, List<Integer>> members = new LinkedHashMap<>();
+
+  private final Set<String> placesOfNulls = new HashSet<>();
 
   /** Whether the present part only stands for a converted value. */
   private boolean isSimplified;
@@ -74,7 +86,7 @@ public final class ValueJson {
       return Optional.of(text)
           .filter(ByteString::isValidUtf8)
           .flatMap(it -> JsonText.compact(it.toStringUtf8()))
-          .map(it -> new Shown(it, ValueCodec.isShownJson(stored), Set.of()));
+          .map(it -> new Shown(it, ValueCodec.isShownJson(stored), ValueCodec.unshownIn(stored)));
     }
     try {
       var json = new ValueJson(stored.toByteArray());
@@ -83,7 +95,8 @@ public final class ValueJson {
       if (json.in.hasOverrun()) {
         return Optional.empty();
       }
-      json.noteConstants();
+      json.addWritersNotes();
+      json.noteNullsBesideOptionals();
       return Optional.of(new Shown(json.text.toString(), true, json.unshown));
     } catch (RuntimeException _) {
       // Whoever has a host's key can store anything.
@@ -97,7 +110,12 @@ public final class ValueJson {
     }
     int tag = in.readByte() & ~Tag.REFERENCED;
     switch (tag) {
-      case Tag.NULL -> text.append("null");
+      case Tag.NULL -> {
+        if (!isSimplified) {
+          placesOfNulls.add(place);
+        }
+        text.append("null");
+      }
       case Tag.STRUCT -> {
         structs.put(in.position() - 1, place);
         addEach("{", "}", this::addMember);
@@ -133,12 +151,30 @@ public final class ValueJson {
     depth--;
   }
 
-  /** Only the notes after the value say that a part was a particular instance. */
-  private void noteConstants() {
-    Notes.readNames(in)
+  /** Only the notes after the value say that a part was a particular instance, or was unset. */
+  private void addWritersNotes() {
+    Notes notes = Notes.read(in);
+    notes
         .offsetsOfNames()
         .filter(structs::containsKey)
         .forEach(it -> unshown.add(new Unshown(Unshown.CONSTANT, structs.get(it))));
+    if (notes.writer() == Notes.Writer.KNEW_DEFAULTS) {
+      members.forEach(
+          (name, offsets) -> {
+            if (offsets.stream().allMatch(notes::isUnset)) {
+              unshown.add(new Unshown(Unshown.UNSET, name));
+            }
+          });
+    }
+  }
+
+  /** Elsewhere the lack of a note says that a null was no empty {@code Optional}. */
+  private void noteNullsBesideOptionals() {
+    for (Unshown part : List.copyOf(unshown)) {
+      if (EMPTY_AS_NULL.contains(part.kind()) && placesOfNulls.contains(part.place())) {
+        unshown.add(new Unshown(Unshown.NULL, part.place()));
+      }
+    }
   }
 
   private void note(String kind) {
@@ -172,6 +208,7 @@ public final class ValueJson {
   private void addMember() {
     String name = in.readText();
     JsonText.quote(name, text).append(':');
+    members.computeIfAbsent(name, _ -> new ArrayList<>()).add(in.position());
     at(name, this::addValue);
   }
 
@@ -184,7 +221,7 @@ public final class ValueJson {
     structs.put(in.position(), place);
     in.readByte();
     JsonText.quote(name, text.append("{\"@type\":"));
-    for (int members = in.readCount(); members > 0; members--) {
+    for (int count = in.readCount(); count > 0; count--) {
       text.append(',');
       addMember();
     }

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Json;
+import io.tenure.api.WhenAbsent;
 import io.tenure.runtime.shapes.Place.Kind;
 import io.tenure.runtime.shapes.Place.Language;
 import io.tenure.runtime.values.DeclaredTypes;
@@ -29,6 +30,7 @@ import java.time.ZonedDateTime;
 import java.util.AbstractMap.SimpleEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
@@ -159,6 +161,12 @@ class EditedJavaValueTest {
 
   record Visitor(String owner, int visits) {}
 
+  record Borrower(String owner, @WhenAbsent("5") int visits) {}
+
+  record Titles(String owner, List<Optional<String>> all) {}
+
+  record Expiry(String owner, List<YearMonth> months) {}
+
   static Stream<Object> certain() {
     var annotated = new Annotated();
     annotated.balance = 70;
@@ -170,6 +178,8 @@ class EditedJavaValueTest {
     ZonedDateTime zoned = time.atZone(ZoneId.of("Europe/Paris"));
     return Stream.of(
         annotated,
+        new Expiry("ann", List.of(YearMonth.of(10_000, 1), YearMonth.of(-10_000, 1))),
+        new Loose("ann", 0, null),
         new Limited("ann", List.of(new Quota(0))),
         new Document("ann", Map.of("@type", "Person")),
         new Numbers(
@@ -240,6 +250,7 @@ class EditedJavaValueTest {
             new Limited("ann", List.of(Quota.UNLIMITED)),
             new Document("ann", Map.of("author", Map.of("@type", "Person"))),
             new Document("ann", Collections.singletonMap(null, "text")),
+            new Painted("ann", EnumSet.of(Colour.RED), Optional.empty()),
             new Tags("ann", shared, shared),
             new Tags("ann", Set.of("a"), List.of()),
             new Sorted("ann", new TreeSet<>(Comparator.<String>reverseOrder()))));
@@ -253,7 +264,14 @@ class EditedJavaValueTest {
     ValueCodec codec = codecOf(value);
     ShownValue shown = ShownValue.of(codec.encode(value, 1), Optional::empty).orElseThrow();
     return new ImportedField(Language.JAVA, Kind.MAP, List.of(Map.of(1, codec.shapes())))
-        .of(shown.json().replace(from, to), 1, Notes.parse(shown.notes().toJson()));
+        .of(shown.json().replace(from, to), 1, notesOf(value, shown));
+  }
+
+  /** A shape does not say that an {@code EnumSet} is declared as one, so its note has to go. */
+  private static Notes notesOf(Object value, ShownValue shown) {
+    String notes = shown.notes().toJson();
+    return Notes.parse(
+        value instanceof Containers ? notes.replace("\"EnumSet at h\",", "") : notes);
   }
 
   @ParameterizedTest
@@ -284,19 +302,35 @@ class EditedJavaValueTest {
   }
 
   @Test
-  void aMemberThatIsZeroIsRemovedAfterTheImport_nothingCountsAsLost_expectedToFail() {
-    ByteString edited = edit(new Visitor("ann", 0), "ann", "bob");
-    assertThatThrownBy(() -> codecOf(new Named("")).decode(edited), "today's wrong outcome")
-        .isInstanceOf(UnfitValue.class);
+  void aMemberIsRemovedAfterTheImport_itCountsAsLostUnlessItWasAndStaysUnset() {
+    ValueCodec older = codecOf(new Named(""));
+
+    assertThat(older.decode(edit(new Visitor("ann", 0), "ann", "bob"))).isEqualTo(new Named("bob"));
+    for (ByteString set :
+        List.of(
+            edit(new Visitor("ann", 0), ":0", ":1"),
+            edit(new Visitor("ann", 1), "ann", "bob"),
+            edit(new Borrower("ann", 0), "ann", "bob"))) {
+      assertThatThrownBy(() -> older.decode(set)).isInstanceOf(UnfitValue.class);
+    }
   }
 
   @Test
   @SuppressWarnings("NullOptional")
-  void aSetIsAnEnumSet_andAnOptionalIsNull_theyStaySo_expectedToFail() {
-    var value = new Painted("ann", EnumSet.of(Colour.RED), null);
-    var edited = (Painted) codecOf(value).decode(edit(value, "ann", "bob"));
-    assertThat(edited.colours()).as("today's wrong outcome").isNotInstanceOf(EnumSet.class);
-    assertThat(edited.title()).as("today's wrong outcome").isEmpty();
+  void anOptionalIsNull_itIsRefused() {
+    assertThatThrownBy(() -> edit(new Painted("ann", Set.of(), null), "ann", "bob"))
+        .hasMessageContaining("add the note \"Optional at title\"");
+    var both = new Titles("ann", Arrays.asList(Optional.empty(), null));
+    assertThatThrownBy(() -> edit(both, "ann", "bob")).hasMessageContaining("null at all[]");
+  }
+
+  @Test
+  void anImportedValueIsExportedAgain_itKeepsItsNotes() {
+    var value = new Painted("ann", Set.of(), Optional.empty());
+    ShownValue first =
+        ShownValue.of(codecOf(value).encode(value, 1), Optional::empty).orElseThrow();
+
+    assertThat(ShownValue.of(edit(value, "ann", "ann"), Optional::empty)).contains(first);
   }
 
   @Test

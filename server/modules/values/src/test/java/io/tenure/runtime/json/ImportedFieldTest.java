@@ -145,6 +145,9 @@ class ImportedFieldTest {
           {"$":"number","v":"NaN"}    | number
           {"$":"Buffer","v":"aGk="}   | bytes
           [{"$":"undefined","v":"undefined"}] | undefined
+          {"$":"Date","v":{"$":"number","v":"NaN"}} | invalid Date
+          {"$":"Dictionary","v":[]}   | object without a prototype
+          {"a":{"$":"undefined","v":"undefined"}} | undefined entry
           """)
   void aPartOfNoDeclaredTypeIsBesideAnEdit_itIsRefused(String part, String kind) {
     assertThatThrownBy(() -> edit(ANY, "{\"owner\":\"ann\",\"meta\":%s}".formatted(part)))
