@@ -1,18 +1,19 @@
-# An added member gets an initializer that a constructor overrides
-
-This bug is open. Two fixes were built, and both were undone.
+# An added member got an initializer that a constructor overrides
 
 - **Found by** reading.
-- **How it shows:** A class gains `int limit = 10`, and its constructor `Account(String plan)` sets another limit for some plans. Every older account is read with 10, and its next write saves that.
-- **Cause:** Only a parameter with the member's own name casts doubt on a nonzero initializer.
-- **Test:** `JavaPlacesTest`, which is expected to fail, and `third-fixes/deploy-misses-a-constructor-that-overrides-an-added-member`.
+- **How it showed:** A class gained `int limit = 10`, and its constructor `Account(String plan)` set another limit for some plans. Every older account was read with 10, and its next write saved that.
+- **Cause:** Only a parameter with the member's own name cast doubt on a nonzero initializer.
+- **Fix:** `ConstructorCode` trusts one pattern, the fixed assignment that an initializer makes, and doubts any other use of the field by code that a constructor can reach. The doubt goes with the offered shape, and is never recorded. It refuses only code that is the first to have the member, so what is deployed already goes on working. Readers and restores ignore it.
+- **Cost:** A deploy asks for `@WhenAbsent` in some harmless cases, as when all constructors call one `init()`, or an initializer reads another field.
+- **What is left:** Code that gets the instance as an `Object` or an interface, or that uses reflection, is not followed.
+- **Test:** `JavaPlacesTest`, and the scripts `third-fixes/deploy-*.js` and `third-fixes/upgrade-with-the-same-jar-serves-no-objects.js`.
 
-## What was tried
+## What was tried before
 
 The first fix had a deploy compare the instructions by which each constructor assigns the field. A tester found that it missed an override in a lambda or in another class's helper, and refused a member that all constructors set alike.
 
 The second, [kept as a patch](../patches/comparing-constructors.patch), followed each variable and field back to the code that it was made from. Another tester found it wrong in both directions again: `requireNonNull(fee)` counted as a change, and `getTags().add(tag)` did not.
 
-That tester also found a fault of both which is worse than the bug. The doubt was part of a type's shape, so the same jar had another shape after the upgrade from 0.4.0. With `--app`, every upgraded host then refused its code, and **the cluster served no object at all.** `third-fixes/upgrade-with-the-same-jar-serves-no-objects` shows that.
+That tester also found a fault of both which was worse than the bug. The doubt was part of a type's shape, so the same jar had another shape after the upgrade from 0.4.0. With `--app`, every upgraded host then refused its code, and the cluster served no object at all.
 
-A further attempt has to keep its doubt out of the shape, and raise it only for a member that the same deploy adds. No reading of bytecode will be exact.
+Both tried to be exact. The present rule errs on one side, where the price is an annotation.

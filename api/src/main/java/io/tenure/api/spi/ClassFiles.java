@@ -14,6 +14,7 @@ import java.lang.classfile.constantpool.NameAndTypeEntry;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.constant.ClassDesc;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
@@ -137,6 +138,14 @@ public final class ClassFiles {
         .map(each -> each.innerClass().asInternalName().replace('/', '.'))
         .filter(name -> name.startsWith(type.getName() + "$"))
         .flatMap(name -> load(name, type.getClassLoader()).stream());
+  }
+
+  /** Empty if the loader lacks it, or if it is an array's type. */
+  public static Optional<Class<?>> load(ClassDesc type, ClassLoader loader) {
+    String descriptor = type.descriptorString();
+    return type.isClassOrInterface()
+        ? load(descriptor.substring(1, descriptor.length() - 1).replace('/', '.'), loader)
+        : Optional.empty();
   }
 
   private static Optional<Class<?>> load(String name, ClassLoader loader) {

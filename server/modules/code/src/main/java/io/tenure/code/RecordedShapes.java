@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The registry's record of all shapes with which the cluster's code has written. Comparing and
@@ -49,7 +50,10 @@ final class RecordedShapes {
     List<Objection> objections =
         offer.getIsDeployed()
             ? List.of()
-            : known.objectionsTo(places, offer.getTypesWithComputedFieldsList());
+            : Stream.concat(
+                    known.objectionsTo(places, offer.getTypesWithComputedFieldsList()).stream(),
+                    known.doubtsAbout(places).stream())
+                .toList();
     List<Objection> binding =
         objections.stream().filter(it -> mayHaveValues(it.earlier(), offer, stillWritten)).toList();
     if (!binding.isEmpty()) {

@@ -9,6 +9,7 @@ import io.tenure.runtime.shapes.Place;
 import io.tenure.runtime.shapes.Place.Kind;
 import io.tenure.runtime.shapes.Shape;
 import io.tenure.runtime.shapes.Shape.IfAbsent;
+import io.tenure.runtime.shapes.ShapeBytes;
 import io.tenure.runtime.shapes.ShapeHistory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -186,29 +187,75 @@ class JavaPlacesTest {
         .contains(tuple("onA", first), tuple("onB", second));
   }
 
-  /** Expected to fail: see journal/bugs/overridden-initializer-is-believed.md. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          int limit = 10; | id = plan;                                           | false
+          int limit = 10; | this(); id = plan + limit;                           | false
+          int limit = 10; | if (plan == null) { throw new Error(); } name(plan); | false
+          int limit = 10; | for (int i = 0; i < 2; i++) { new Account(); }       | false
+          int limit = 10; | limit = plan.isEmpty() ? 99 : 10;                    | true
+          int limit = 10; | if (plan.isEmpty()) { limit = 99; }                  | true
+          int limit = 10; | limit = 11;                                          | true
+          int limit = 10; | this(); limit = plan.length();                       | true
+          int limit = 10; | name(plan); limit = id.length();                     | true
+          int limit = 10; | Optional.of(plan).ifPresent(it -> limit++);          | true
+          int limit = 10; void set(int to) { limit = to; } | set(plan.length()); | true
+          int limit = 10; void set(int to) { limit = to; } | OptionalInt.of(1).ifPresent(this::set); | true
+          int limit = 10; static class Plans { static void on(Account to) { to.limit = 9; } } | Plans.on(this); | true
+          @WhenAbsent("10") int limit = 10;            | limit = plan.length();          | false
+          java.math.BigDecimal limit = java.math.BigDecimal.ONE; | Objects.requireNonNull(limit); | false
+          java.time.Instant limit = java.time.Instant.EPOCH; | id = plan + limit;        | false
+          List<String> limit = new ArrayList<>();      | id = plan;                      | false
+          List<String> limit = new ArrayList<>();      | limit.add(plan);                | true
+          List<String> limit = new ArrayList<>(); List<String> all() { return limit; } | all().add(plan); | true
+          """)
+  void memberWithAnInitializerIsAdded_itIsDoubtedIfAConstructorMayOverrideThat(
+      String member, String body, boolean isDoubted) throws IOException {
+    var history = ShapeHistory.EMPTY.with(placesOfAccount("", ""));
+    List<Place> added = placesOfAccount(member, body);
+
+    assertThat(history.objectionsTo(added)).isEmpty();
+    assertThat(history.doubtsAbout(added))
+        .hasSize(isDoubted ? 1 : 0)
+        .allSatisfy(it -> assertThat(it.text()).contains("'limit'", "@WhenAbsent"));
+  }
+
   @Test
-  void aConstructorOverridesAnAddedMembersInitializer_theDeployIsRefused_expectedToFail()
+  void aDoubtedMemberIsDeployedAlready_itsShapeIsAsBefore_andOnlyAFurtherOneIsDoubted()
       throws IOException {
+    List<Place> trusted = placesOfAccount("int limit = 10;", "");
+    List<Place> doubted = placesOfAccount("int limit = 10;", "limit++;");
+    var first = ShapeHistory.EMPTY.with(placesOfAccount("", ""));
+    ShapeHistory history = first.with(ShapeBytes.placesIn(ShapeBytes.of(doubted)));
+
+    assertThat(first.doubtsAbout(ShapeBytes.placesIn(ShapeBytes.of(doubted)))).isNotEmpty();
+    assertThat(ShapeBytes.of(history)).isEqualTo(ShapeBytes.of(first.with(trusted)));
+    assertThat(history.doubtsAbout(doubted)).isEmpty();
+    String two = "int limit = 10; int rate = 2;";
+    assertThat(history.doubtsAbout(placesOfAccount(two, "limit++;"))).isEmpty();
+    assertThat(history.doubtsAbout(placesOfAccount(two, "limit++; rate++;")).getFirst().text())
+        .contains("'rate'");
+  }
+
+  private List<Place> placesOfAccount(String members, String body) throws IOException {
     String source =
         """
         public static class Account {
           String id;
+          int visits;
           %s
+          Account() {}
+          Account(String plan) { %s }
+          void name(String to) { id = to; }
         }
         public static class Bank extends DurableObject {
           final Cell<Account> account = cell("account", Account.class);
         }
         """;
-    String added =
-        """
-        int limit = 10;
-        Account() {}
-        Account(String plan) { limit = plan.isEmpty() ? 99 : 10; }
-        """;
-    var history = ShapeHistory.EMPTY.with(load(source.formatted("")).places());
-
-    assertThat(history.objectionsTo(load(source.formatted(added)).places())).isEmpty();
+    return load(source.formatted(members, body)).places();
   }
 
   @ParameterizedTest

@@ -65,6 +65,11 @@ public record Objection(Written earlier, String text) {
             .formatted(titleOf(lost), wordFor(likeliest.kind()), likeliest.name(), lost.name()));
   }
 
+  Objection ofDoubtedDefault() {
+    return new Objection(
+        earlier, text + " Its initializer does not count, since a constructor may override it.");
+  }
+
   private static String titleOf(Written earlier) {
     return switch (earlier.kind()) {
       case CELL, MAP, LOG -> "The %s %s".formatted(wordFor(earlier.kind()), earlier.label());

@@ -2,6 +2,7 @@ package io.tenure.runtime.shapes;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Somewhere that code leaves values for later code to read.
@@ -35,6 +36,13 @@ public record Place(
   /** The same method, once some other code is known to send to it. */
   public Place asWritten() {
     return new Place(language, type, kind, name, Math.max(1, version), shapes);
+  }
+
+  /** The same, if no doubted member had a default. */
+  Place withoutDoubtedDefaults() {
+    Map<Integer, List<Shape>> strict = new TreeMap<>(shapes);
+    strict.replaceAll((_, table) -> Shape.settle(table, Shape.IfAbsent.UNKNOWN));
+    return new Place(language, type, kind, name, version, strict);
   }
 
   /** A message's shape is a struct of its arguments, and an effect's is that of its input. */

@@ -3,6 +3,7 @@ package io.tenure.runtime.shapes;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -88,12 +89,40 @@ public sealed interface Shape {
    * One member of a {@link Struct}.
    *
    * @param label the constant of a TypeScript enum whose value is its name. Null for others
+   * @param isDoubted true if a Java constructor may override what is implied, and otherwise null.
+   *     It is never {@link Written}, so that the same code has the same shape in every release
    */
   record Member(
-      int shape, IfAbsent ifAbsent, @JsonInclude(JsonInclude.Include.NON_NULL) String label) {
+      int shape,
+      IfAbsent ifAbsent,
+      @JsonInclude(JsonInclude.Include.NON_NULL) String label,
+      @JsonInclude(JsonInclude.Include.NON_NULL) Boolean isDoubted) {
     public Member(int shape, IfAbsent ifAbsent) {
-      this(shape, ifAbsent, null);
+      this(shape, ifAbsent, null, null);
     }
+
+    public Member doubted() {
+      return new Member(shape, ifAbsent, label, true);
+    }
+
+    private Member settledAs(IfAbsent meaning) {
+      return isDoubted == null ? this : new Member(shape, meaning, label, null);
+    }
+  }
+
+  /** The table without doubts, in which each doubted member has this meaning instead. */
+  static List<Shape> settle(List<Shape> table, IfAbsent meaning) {
+    return table.stream()
+        .map(
+            shape -> {
+              if (!(shape instanceof Struct(Map<String, Member> members, OptionalInt others))) {
+                return shape;
+              }
+              Map<String, Member> settled = new LinkedHashMap<>(members);
+              settled.replaceAll((_, member) -> member.settledAs(meaning));
+              return new Struct(settled, others);
+            })
+        .toList();
   }
 
   /** What a member is in a stored value that lacks it. */

@@ -38,6 +38,35 @@ public record ShapeHistory(List<Written> entries) {
     return Stream.concat(toShapes, toRenames).toList();
   }
 
+  /**
+   * Objects to the members that code is the first to add, if their defaults are doubted. Once any
+   * recorded shape has such a member, older values have been read with it, and a refusal mends
+   * nothing.
+   */
+  public List<Objection> doubtsAbout(List<Place> places) {
+    List<Objection> all = new ArrayList<>();
+    for (Place place : places) {
+      Place strict = place.withoutDoubtedDefaults();
+      if (!strict.equals(place)) {
+        entries.reversed().stream()
+            .filter(it -> it.label().equals(place.label()))
+            .collect(groupingBy(Written::version))
+            .forEach((_, earlier) -> all.addAll(doubtsOfAll(earlier, place, strict)));
+      }
+    }
+    return all;
+  }
+
+  private static List<Objection> doubtsOfAll(List<Written> earlier, Place place, Place strict) {
+    List<Written> certain =
+        earlier.stream().filter(it -> Objection.between(it, place).isEmpty()).toList();
+    List<Objection> doubts =
+        certain.stream().flatMap(it -> Objection.between(it, strict).stream()).toList();
+    return doubts.size() < certain.size()
+        ? List.of()
+        : doubts.stream().map(Objection::ofDoubtedDefault).toList();
+  }
+
   /** A field that is gone while a new one comes may be that one, whose values would be hidden. */
   private Stream<Objection> possibleRenames(List<Place> places, Set<String> recorded) {
     Set<String> declared = places.stream().map(Place::label).collect(toSet());

@@ -21,7 +21,7 @@ public record Written(
         place.kind(),
         place.name(),
         place.version(),
-        place.shapes().get(place.version()));
+        Shape.settle(place.shapes().get(place.version()), Shape.IfAbsent.IMPLIED));
   }
 
   /** As an operator names it, such as "wallet.balance". A method's name ends in brackets. */

@@ -2,6 +2,7 @@ package io.tenure.runtime.values;
 
 import io.tenure.api.spi.ClassFiles;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
 import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -73,6 +74,24 @@ final class ConstructorDefaults implements Defaults.Implied {
                         || (varies(member) && traits().varying().cardinality() > 1)
                     ? Optional.of("the constructor may make it of another member")
                     : Optional.empty());
+  }
+
+  @Override
+  public BitSet overridable() {
+    var members = new BitSet();
+    List<ConstructorCode> rivals =
+        others.stream()
+            .filter(each -> plain != null && !each.members().equals(List.of(ORIGINAL)))
+            .map(each -> new ConstructorCode(each.constructor()))
+            .toList();
+    if (!rivals.isEmpty()) {
+      var own = new ConstructorCode(plain);
+      for (int i = 0; i < struct.members.length; i++) {
+        Field field = struct.members[i].field;
+        members.set(i, !rivals.stream().allMatch(it -> it.agreesWith(own, field)));
+      }
+    }
+    return members;
   }
 
   private Optional<String> whyNoDefault(int member) {

@@ -8,6 +8,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Type;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -25,6 +26,9 @@ final class Defaults {
   interface Implied {
     /** Why this class gives the member no value. Empty if it does. */
     Optional<String> whyUnknown(int member);
+
+    /** The members that another constructor may set or fill in another way. */
+    BitSet overridable();
 
     /** What the member is given whatever the others are, or else {@link Struct#ABSENT}. */
     Object certainValueOf(int member);
@@ -70,6 +74,16 @@ final class Defaults {
       return true;
     }
     return whyUnknown(member).isEmpty();
+  }
+
+  /**
+   * The members that a deploy may not add without a declaration, even if they are known. The
+   * readers do not ask, since code that is already deployed relies on their answer.
+   */
+  BitSet doubted() {
+    BitSet members = implied == null ? new BitSet() : implied.overridable();
+    IntStream.range(0, struct.members.length).filter(this::isDeclared).forEach(members::clear);
+    return members;
   }
 
   private Optional<String> whyUnknown(int member) {

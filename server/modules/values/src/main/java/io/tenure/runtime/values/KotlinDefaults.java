@@ -2,7 +2,9 @@ package io.tenure.runtime.values;
 
 import io.tenure.api.spi.KotlinClasses;
 import io.tenure.api.spi.KotlinParameters;
+import java.util.BitSet;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Gives the properties of Kotlin's primary constructor their defaults, in a class that is like a
@@ -52,6 +54,15 @@ final class KotlinDefaults implements Defaults.Implied {
     return others.makers.hasOnlyOne()
         ? Optional.empty()
         : Optional.of("it has no default, while another constructor or a factory may pass one");
+  }
+
+  @Override
+  public BitSet overridable() {
+    BitSet members = others.overridable();
+    IntStream.range(0, struct.members.length)
+        .filter(it -> primary.parameterOf(it) >= 0)
+        .forEach(members::clear);
+    return members;
   }
 
   @Override

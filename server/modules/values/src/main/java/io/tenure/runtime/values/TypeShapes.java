@@ -7,6 +7,7 @@ import java.lang.reflect.Type;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -159,12 +160,15 @@ public final class TypeShapes {
   private Shape membersOf(DeclaredType type, Struct struct) {
     DeclaredType[] types = type.members(struct);
     Map<String, Shape.Member> members = new TreeMap<>();
+    BitSet doubted = struct.defaults().doubted();
     // In the order of the names, so that reordering members leaves the table as it is.
     for (String name : Arrays.stream(struct.members).map(each -> each.name).sorted().toList()) {
       int i = struct.indexOf(name);
       Struct.Member each = struct.members[i];
       int shape = "Duration".equals(each.meaning) ? add(KOTLIN_DURATION) : positionOf(types[i]);
-      members.put(each.name, member(shape, struct.defaults().isKnown(i, types[i])));
+      boolean isKnown = struct.defaults().isKnown(i, types[i]);
+      Shape.Member member = member(shape, isKnown);
+      members.put(each.name, isKnown && doubted.get(i) ? member.doubted() : member);
     }
     return new Shape.Struct(members, OptionalInt.empty());
   }
