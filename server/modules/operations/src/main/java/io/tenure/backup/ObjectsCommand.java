@@ -4,8 +4,11 @@ import io.tenure.admin.RestoreClient;
 import io.tenure.backup.archive.Archive;
 import io.tenure.backup.archive.Moment;
 import io.tenure.backup.archive.Times;
+import io.tenure.backup.open.PastMigrations;
 import io.tenure.backup.open.PastShapes;
+import io.tenure.backup.open.TargetTypes;
 import io.tenure.backup.storage.BackupStorage;
+import io.tenure.runtime.shapes.TypeFields;
 import io.tenure.wire.ObjectNames;
 import io.tenure.wire.RegistryCalls;
 import io.tenure.wire.RestoreRun;
@@ -17,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
@@ -74,7 +78,7 @@ final class ObjectsCommand {
   @Option(
       names = "--forget-shapes",
       description =
-          "With --object: accepts values that may have a shape which the deployed code does not read.")
+          "With --object: accepts values that may have a shape which the deployed code does not read, and databases that have had other migrations.")
   private boolean forgetsShapes;
 
   @FunctionalInterface
@@ -119,31 +123,29 @@ final class ObjectsCommand {
     return ObjectNames.typeOf(object);
   }
 
-  void restoreFrom(BackupReader backup, ClusterOptions options)
+  void restoreFrom(BackupReader backup, ClusterOptions options, Scratch scratch)
       throws BackupException, IOException, InterruptedException {
     readList();
-    try (var scratch = new Scratch()) {
-      StateTable states = StateTable.of(backup, Selection.of(objects).withRegistry(), scratch);
-      System.out.println("The backup is sound: " + backup.manifest().summary() + ".");
-      var restorer = new ObjectRestorer(states, dueAlarms, forgetsKeys, scratch);
-      RestoreClient edges = options.connectToEdges();
-      var live = new LiveRestore(restorer, edges, System.out::println);
-      try {
-        List<String> stateless = statelessAmong(objects, restorer);
-        if (!stateless.isEmpty()) {
-          throw new BackupException(
-              "%s has no state in this backup, so nothing was changed"
-                  .formatted(LiveRestore.some(stateless)));
-        }
-        requireReadable(states, () -> states, edges);
-        run(live);
-      } finally {
-        tellWhatIsLeft(live);
+    StateTable states = StateTable.of(backup, Selection.of(objects).withRegistry(), scratch);
+    System.out.println("The backup is sound: " + backup.manifest().summary() + ".");
+    var restorer = new ObjectRestorer(states, dueAlarms, forgetsKeys, scratch);
+    RestoreClient edges = options.connectToEdges();
+    var live = new LiveRestore(restorer, edges, System.out::println);
+    try {
+      List<String> stateless = statelessAmong(objects, restorer);
+      if (!stateless.isEmpty()) {
+        throw new BackupException(
+            "%s has no state in this backup, so nothing was changed"
+                .formatted(LiveRestore.some(stateless)));
       }
+      requireReadable(states, () -> states, /* isWithoutCode= */ false, edges);
+      run(live);
+    } finally {
+      tellWhatIsLeft(live);
     }
   }
 
-  void restoreFrom(BackupStorage place, MomentOptions when, ClusterOptions options)
+  void restoreFrom(BackupStorage place, MomentOptions when, ClusterOptions options, Scratch scratch)
       throws BackupException, IOException, InterruptedException {
     readList();
     RestoreClient edges = options.connectToEdges();
@@ -154,55 +156,54 @@ final class ObjectsCommand {
         Archive.clustersIn(place).contains(cluster)
             ? Optional.of(Archive.of(place, cluster))
             : Optional.empty();
-    try (var scratch = new Scratch()) {
-      Selection wanted = type != null ? Selection.ofType(Optional.of(type)) : Selection.of(objects);
-      StateTable states = StateTable.of(moment, wanted, scratch);
-      var restorer = new ObjectRestorer(states, dueAlarms, forgetsKeys, scratch);
-      var present = new Present(own, edges, scratch);
-      var runs = new RestoreRuns(states.manifest().id(), type != null ? Set.of(type) : objects);
-      if (type != null) {
-        objects.addAll(present.changedSince(moment, states, wanted, runs));
-        objects.removeAll(Set.copyOf(erasedAmongObjects(moment, states)));
-        archive.noteOnPlacesNotGiven().ifPresent(System.out::println);
+    Selection wanted = type != null ? Selection.ofType(Optional.of(type)) : Selection.of(objects);
+    StateTable states = StateTable.of(moment, wanted, scratch);
+    var restorer = new ObjectRestorer(states, dueAlarms, forgetsKeys, scratch);
+    var present = new Present(own, edges, scratch);
+    var runs = new RestoreRuns(states.manifest().id(), type != null ? Set.of(type) : objects);
+    if (type != null) {
+      objects.addAll(present.changedSince(moment, states, wanted, runs));
+      objects.removeAll(Set.copyOf(erasedAmongObjects(moment, states)));
+      archive.noteOnPlacesNotGiven().ifPresent(System.out::println);
+    }
+    List<String> erased = erasedAmongObjects(moment, states);
+    if (!erased.isEmpty()) {
+      throw new BackupException(
+          "%s has been erased since then, so nothing was changed"
+              .formatted(LiveRestore.some(erased)));
+    }
+    List<String> stateless = statelessAmong(objects, restorer);
+    if (copy != null && !stateless.isEmpty()) {
+      throw new BackupException(
+          "%s had no state at %s, so nothing was changed"
+              .formatted(LiveRestore.some(stateless), Times.instant(moment.time())));
+    } else if (type == null) {
+      requireKnown(stateless, states, present);
+    } else {
+      System.out.printf(
+          "%d objects of the type have changed since then, and %d of those had no state.%n",
+          objects.size(), stateless.size());
+    }
+    requireReadable(
+        states,
+        () -> StateTable.of(moment, Selection.of(Set.of(RegistryCalls.OBJECT)), scratch),
+        archive.lacksClustersOwnPlace(),
+        edges);
+    var live = new LiveRestore(restorer, edges, System.out::println);
+    if (copy == null && own.isPresent()) {
+      if (type == null) {
+        runs.askEach(objects, edges);
       }
-      List<String> erased = erasedAmongObjects(moment, states);
-      if (!erased.isEmpty()) {
-        throw new BackupException(
-            "%s has been erased since then, so nothing was changed"
-                .formatted(LiveRestore.some(erased)));
+      runAndTellUndo(live, own.get(), runs, edges);
+    } else {
+      if (copy == null) {
+        System.out.println(
+            "This cluster keeps no history in this place, so no moment there undoes this.");
       }
-      List<String> stateless = statelessAmong(objects, restorer);
-      if (copy != null && !stateless.isEmpty()) {
-        throw new BackupException(
-            "%s had no state at %s, so nothing was changed"
-                .formatted(LiveRestore.some(stateless), Times.instant(moment.time())));
-      } else if (type == null) {
-        requireKnown(stateless, states, present);
-      } else {
-        System.out.printf(
-            "%d objects of the type have changed since then, and %d of those had no state.%n",
-            objects.size(), stateless.size());
-      }
-      requireReadable(
-          states,
-          () -> StateTable.of(moment, Selection.of(Set.of(RegistryCalls.OBJECT)), scratch),
-          edges);
-      var live = new LiveRestore(restorer, edges, System.out::println);
-      if (copy == null && own.isPresent()) {
-        if (type == null) {
-          runs.askEach(objects, edges);
-        }
-        runAndTellUndo(live, own.get(), runs, edges);
-      } else {
-        if (copy == null) {
-          System.out.println(
-              "This cluster keeps no history in this place, so no moment there undoes this.");
-        }
-        try {
-          run(live);
-        } finally {
-          tellWhatIsLeft(live);
-        }
+      try {
+        run(live);
+      } finally {
+        tellWhatIsLeft(live);
       }
     }
   }
@@ -220,20 +221,50 @@ final class ObjectsCommand {
   /**
    * A restore must also work during an upgrade, and if the history of the code's shard has a gap.
    */
-  private void requireReadable(StateTable states, Past past, RestoreClient edges)
+  private void requireReadable(
+      StateTable states, Past past, boolean isWithoutCode, RestoreClient edges)
       throws BackupException, IOException, InterruptedException {
     if (forgetsShapes) {
       return;
     }
+    List<TypeFields> running;
+    try {
+      running = TargetTypes.runningIn(edges);
+    } catch (BackupException e) {
+      tellThatNothingIsCompared(e);
+      return;
+    }
+    var migrations = new PastMigrations(running);
+    for (String object : objects) {
+      migrations.requireUsable(object, states);
+    }
+    if (isWithoutCode) {
+      requireNoFields(running);
+      return;
+    }
     PastShapes shapes;
     try {
-      shapes = PastShapes.of(past.withRegistry(), edges);
+      shapes = PastShapes.of(past.withRegistry(), running);
     } catch (BackupException e) {
-      System.out.printf("The values' shapes are not compared with the code: %s.%n", e.getMessage());
+      tellThatNothingIsCompared(e);
       return;
     }
     for (String object : objects) {
       shapes.requireReadable(object, states);
+    }
+  }
+
+  private static void tellThatNothingIsCompared(BackupException why) {
+    System.out.printf("The values' shapes are not compared with the code: %s.%n", why.getMessage());
+  }
+
+  private void requireNoFields(List<TypeFields> running) throws BackupException {
+    Set<String> types = objects.stream().map(ObjectsCommand::typeOf).collect(Collectors.toSet());
+    if (running.stream().anyMatch(it -> types.contains(it.type()) && !it.fields().isEmpty())) {
+      throw new BackupException(
+          "a jurisdiction's place has no record of the values' shapes, so nothing was changed. Give"
+              + " the cluster's own place, and this one with --place-of. Or give --forget-shapes if"
+              + " no deploy has forgotten a shape since then");
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tenure.backup;
 
+import io.tenure.wire.ObjectNames;
 import io.tenure.wire.RegistryCalls;
 import java.util.Optional;
 import java.util.Set;
@@ -35,6 +36,10 @@ public record Selection(
 
   public Selection withRegistry() {
     return new Selection(names, prefix, needsKeys, true);
+  }
+
+  boolean mayIncludeNamesWith(String start) {
+    return names.isEmpty() || names.get().stream().anyMatch(it -> ObjectNames.hasPrefix(it, start));
   }
 
   public boolean includes(String object) {

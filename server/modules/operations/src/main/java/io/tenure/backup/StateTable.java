@@ -48,7 +48,11 @@ public final class StateTable {
   /** Checks the whole backup. */
   public static StateTable of(BackupReader backup, Selection wanted, Scratch scratch)
       throws BackupException, IOException, InterruptedException {
-    var states = new StateTable(backup.manifest(), scratch.newTable());
+    boolean isConfined =
+        backup.manifest().shards().stream()
+            .filter(it -> !it.jurisdiction().isEmpty() && it.objects() > 0)
+            .anyMatch(it -> wanted.mayIncludeNamesWith(it.prefix()));
+    var states = new StateTable(backup.manifest(), scratch.newTable(isConfined));
     states.add(backup, wanted);
     return states;
   }

@@ -6,6 +6,7 @@ import io.tenure.runtime.shapes.Place.Language;
 import io.tenure.runtime.shapes.ShapeBytes;
 import io.tenure.runtime.shapes.TypeFields;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -25,7 +26,21 @@ public final class FieldsOfTypes {
                     .filter(script -> script.types().containsKey(type))
                     .findFirst()
                     .map(script -> ofScript(type, script.manifest()))
-                    .orElseGet(() -> ofJava(type, application.places())))
+                    .orElseGet(() -> ofJava(type, application.places()))
+                    .with(migrationsOf(type, application)))
+        .toList();
+  }
+
+  private static List<TypeFields.Migration> migrationsOf(String type, Application application) {
+    HexFormat hex = HexFormat.of();
+    return application.migrations().stream()
+        .filter(it -> it.type().equals(type))
+        .map(
+            it ->
+                new TypeFields.Migration(
+                    hex.formatHex(it.checksum().toByteArray()),
+                    hex.formatHex(it.earlierChecksum().toByteArray()),
+                    it.isReplacement()))
         .toList();
   }
 

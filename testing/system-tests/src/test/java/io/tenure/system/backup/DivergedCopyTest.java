@@ -101,9 +101,10 @@ class DivergedCopyTest {
   /** The command waits for a node that never answers, so its temporary files stay for a while. */
   @Test
   @Order(4)
-  void aMomentIsRebuilt_noFileOnTheOperatorsMachineHasAJurisdictionsObject_expectedToFail()
+  void aMomentIsRebuilt_onlyTheFolderThatIsMeantForThemHasAJurisdictionsObjects()
       throws IOException {
     Path temporary = Files.createDirectory(work.resolve("tmp"));
+    Path inside = Files.createDirectory(work.resolve("inside"));
     var operator = new Commands(work, List.of("JDK_JAVA_OPTIONS=-Djava.io.tmpdir=" + temporary));
     try (var node = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         Program restore =
@@ -113,15 +114,33 @@ class DivergedCopyTest {
                 "--place-of=eu=" + live.folder().resolve("archive-of/eu"),
                 "--at=" + Instant.now(),
                 "--patience=1h",
+                "--unpack-in=" + inside,
                 "--url=http://127.0.0.1:" + node.getLocalPort())) {
       node.setSoTimeout((int) Duration.ofMinutes(5).toMillis());
-      try (Socket _ = node.accept();
-          Stream<Path> files = Files.walk(temporary)) {
-        assertThat(files.filter(it -> it.toString().endsWith(".gz")).map(DivergedCopyTest::unpack))
-            .as("today's wrong outcome; %s", restore.output())
-            .anyMatch(it -> it.contains("counter/eu/one"));
+      try (Socket _ = node.accept()) {
+        assertThat(contentsOf(temporary))
+            .as(restore.output())
+            .anyMatch(it -> it.contains("counter/secret"))
+            .noneMatch(it -> it.contains("counter/eu/one"));
+        assertThat(contentsOf(inside)).anyMatch(it -> it.contains("counter/eu/one"));
       }
     }
+  }
+
+  @Test
+  @Order(5)
+  void aJurisdictionsObjectIsSetBack_itIsUnpackedInMemory_andItsShapesMustBeCompared() {
+    var inside = new Name("counter", "eu/one");
+    Path own = live.folder().resolve("archive-of/eu");
+    String at = "--at=" + Instant.now();
+    String object = "--object=counter/eu/one";
+    addTo(inside, live);
+
+    assertThat(tenure.fail("restore", own, at, object, urlOf(live))).contains("--place-of");
+    assertThat(totalOf(inside, live.edge("a"))).isEqualTo(2);
+    assertThat(tenure.succeed("restore", archive, "--place-of=eu=" + own, at, object, urlOf(live)))
+        .contains("unpacked in memory");
+    assertThat(totalOf(inside, live.edge("a"))).isOne();
   }
 
   @Test
@@ -169,6 +188,15 @@ class DivergedCopyTest {
 
   private void eraseReusedName(Cluster cluster) {
     tenure.succeed("erase", "counter/reused", "--id=once", "--url=" + cluster.edge("a").url());
+  }
+
+  private static List<String> contentsOf(Path folder) throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
+      return files
+          .filter(it -> it.toString().endsWith(".gz"))
+          .map(DivergedCopyTest::unpack)
+          .toList();
+    }
   }
 
   private static String unpack(Path file) {

@@ -27,7 +27,9 @@ class ForgottenShapesTest {
   private final Cluster cluster =
       Clusters.start(
           "forgotten-shapes",
-          "--app=" + TestJars.write(work.resolve("first.jar"), Map.of(), Purse.class));
+          "--app="
+              + TestJars.write(
+                  work.resolve("first.jar"), Map.of(), Purse.class, Remigrated.First.class));
 
   ForgottenShapesTest() throws IOException {}
 
@@ -39,12 +41,19 @@ class ForgottenShapesTest {
     Path archive = cluster.folder().resolve("archive");
     Path backup = work.resolve("backup");
     edge.insist(purse.post("add", "{\"by\":5}").withKey("add")).value();
+    var drawer = new Name("drawer", "one");
+    edge.insist(drawer.post("add", "{}").withKey("add")).value();
     tenure.succeed("backup", backup, urlOf(cluster));
     String before = "--at=" + Instant.now();
     edge.insist(Call.of("DELETE", purse.adminPath()).withKey("delete")).value();
-    Path second = TestJars.write(work.resolve("second.jar"), Map.of(), Relabelled.class);
-    tenure.succeed("deploy", second, "--forget=purse.balance", "--url=" + edge.url());
+    edge.insist(Call.of("DELETE", drawer.adminPath()).withKey("delete")).value();
+    Path second =
+        TestJars.write(
+            work.resolve("second.jar"), Map.of(), Relabelled.class, Remigrated.Second.class);
+    tenure.succeed(
+        "deploy", second, "--forget=purse.balance", "--forget=drawer:sql-1", "--url=" + edge.url());
     edge.insist(purse.post("label", "{\"text\":\"five\"}").withKey("label")).value();
+    edge.insist(drawer.post("add", "{}").withKey("add again")).value();
     String after = "--at=" + Instant.now();
 
     assertThat(
@@ -54,6 +63,10 @@ class ForgottenShapesTest {
                 tenure.fail("restore", archive, before, "--type=purse", urlOf(cluster))))
         .allSatisfy(it -> assertThat(it).contains("purse.balance", "nothing was changed"));
     assertThat(edge.insist(purse.get("get")).value().asString()).isEqualTo("five");
+
+    assertThat(tenure.fail("restore", backup, "--object=drawer/one", urlOf(cluster)))
+        .contains("SQL migration 1", "nothing was changed");
+    tenure.succeed("restore", archive, after, "--object=drawer/one", urlOf(cluster));
 
     assertThat(tenure.succeed("restore", archive, after, "--object=purse/one", urlOf(cluster)))
         .doesNotContain("not compared");

@@ -8,6 +8,7 @@ import io.tenure.backup.archive.Timeline.Cause;
 import io.tenure.backup.archive.Timeline.Lacking;
 import io.tenure.backup.archive.Timeline.Stretch;
 import io.tenure.backup.storage.BackupStorage;
+import io.tenure.wire.Jurisdictions;
 import io.tenure.wire.KnownShards;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -162,6 +163,11 @@ public final class Archive {
   List<String> placesNotGiven(long time) throws BackupException, IOException {
     Roster roster = roster();
     return roster.elsewhere().stream().filter(it -> time >= roster.declarationOf(it)).toList();
+  }
+
+  /** Whether only a jurisdiction's place was given, which has nothing of the cluster's code. */
+  public boolean lacksClustersOwnPlace() throws BackupException, IOException {
+    return roster().elsewhere().contains(Jurisdictions.NONE);
   }
 
   /** For a command that goes by only some of the cluster's objects for that reason. */

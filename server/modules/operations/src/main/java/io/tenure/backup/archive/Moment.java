@@ -15,6 +15,7 @@ import io.tenure.backup.Selection;
 import io.tenure.backup.archive.ShardFiles.OpenBase;
 import io.tenure.backup.archive.Timeline.Cause;
 import io.tenure.backup.storage.BackupStorage;
+import io.tenure.backup.storage.SplitStorage;
 import io.tenure.kv.Snapshot;
 import io.tenure.store.shard.history.HistoryReplay;
 import io.tenure.wire.Change;
@@ -29,6 +30,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -178,7 +180,7 @@ public final class Moment {
             .stream()
             .flatMap(Optional::stream)
             .toList();
-    BackupStorage folder = scratch.newFolder();
+    BackupStorage folder = folderFor(shards, scratch);
     var writer = new ChunkWriter(folder, Manifest.idOfMoment(archive.cluster(), time));
     ReadSnapshot.Builder all = ReadSnapshot.newBuilder();
     shards.forEach(
@@ -203,6 +205,21 @@ public final class Moment {
     return new BackupReader(folder, newest.asOfMoment(time, sources));
   }
 
+  private static BackupStorage folderFor(List<Rebuilt> shards, Scratch scratch)
+      throws BackupException, IOException {
+    BackupStorage main = scratch.newFolder(/* isConfined= */ false);
+    Map<String, BackupStorage> parts = new HashMap<>();
+    for (Rebuilt shard : shards) {
+      String jurisdiction = shard.part().base().source().jurisdiction();
+      if (!jurisdiction.isEmpty() && shard.rows() != null) {
+        parts.put(jurisdiction, scratch.newFolder(/* isConfined= */ true));
+      } else {
+        parts.putIfAbsent(jurisdiction, main);
+      }
+    }
+    return new SplitStorage(main, parts);
+  }
+
   private void requireAllPlaces() throws BackupException, IOException {
     String name = archive.placesNotGiven(time).stream().findFirst().orElse(null);
     if (name != null) {
@@ -217,7 +234,8 @@ public final class Moment {
   private Rebuilt rebuild(Present part, Selection wanted, Scratch scratch)
       throws BackupException, IOException, InterruptedException {
     OpenBase base = part.base();
-    var replay = new LazyReplay(base.header().getState(), scratch);
+    var replay =
+        new LazyReplay(base.header().getState(), scratch, !base.source().jurisdiction().isEmpty());
     var sieve = new Sieve(part.removals());
     int atOnce = wanted.names().isPresent() ? FILES_AT_ONCE_FOR_FEW_OBJECTS : FILES_AT_ONCE;
     Pipeline.forEachResult(
@@ -278,27 +296,29 @@ public final class Moment {
   /** Most shards have none of a few objects, and then need no table. */
   private static final class LazyReplay {
     private final Scratch scratch;
+    private final boolean isConfined;
     ShardState state;
     HistoryReplay begun;
 
-    LazyReplay(ShardState state, Scratch scratch) {
+    LazyReplay(ShardState state, Scratch scratch, boolean isConfined) {
+      this.isConfined = isConfined;
       this.state = state;
       this.scratch = scratch;
     }
 
-    void add(ObjectPiece piece) {
+    void add(ObjectPiece piece) throws BackupException, IOException {
       replay().add(piece);
     }
 
-    void apply(Change change) throws HistoryReplay.OutOfSequence {
+    void apply(Change change) throws HistoryReplay.OutOfSequence, BackupException, IOException {
       state = change.hasShard() ? change.getShard() : state;
       if (begun != null || !change.hasShard()) {
         replay().apply(change);
       }
     }
 
-    private HistoryReplay replay() {
-      begun = begun != null ? begun : new HistoryReplay(scratch.newTable(), state);
+    private HistoryReplay replay() throws BackupException, IOException {
+      begun = begun != null ? begun : new HistoryReplay(scratch.newTable(isConfined), state);
       return begun;
     }
   }

@@ -64,7 +64,7 @@ public final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     try (BackupStorage place = storageOptions.open();
-        var scratch = new Scratch()) {
+        var scratch = new Scratch(this::createFolder)) {
       if (!new FolderStorage(folder).list("", "", 1).isEmpty()) {
         throw new BackupException(folder + " is not empty; name a new folder");
       } else if (type != null && !Selection.isType(type)) {
@@ -90,6 +90,16 @@ public final class ExportCommand implements Callable<Integer> {
     return 1;
   }
 
+  /** The operator has chosen it for the objects, so their temporary files may lie there too. */
+  private Path createFolder() throws IOException {
+    boolean hasOwners = folder.getFileSystem().supportedFileAttributeViews().contains("posix");
+    if (hasOwners && Files.notExists(folder)) {
+      Files.setPosixFilePermissions(
+          Files.createDirectories(folder), PosixFilePermissions.fromString("rwx------"));
+    }
+    return Files.createDirectories(folder);
+  }
+
   private void requireAnyObjectIn(StateTable states)
       throws BackupException, IOException, InterruptedException {
     var isAny = new AtomicBoolean();
@@ -107,14 +117,8 @@ public final class ExportCommand implements Callable<Integer> {
     if (type != null && !types.has(type)) {
       requireAnyObjectIn(states);
     }
-    boolean hasOwners = folder.getFileSystem().supportedFileAttributeViews().contains("posix");
-    if (hasOwners && Files.notExists(folder)) {
-      Files.setPosixFilePermissions(
-          Files.createDirectories(folder), PosixFilePermissions.fromString("rwx------"));
-    }
     long objects;
-    try (var lines =
-        new ObjectLines(Files.createDirectories(folder), types, states.manifest().cluster())) {
+    try (var lines = new ObjectLines(createFolder(), types, states.manifest().cluster())) {
       states.forEachObject(
           some -> {
             for (String object : some) {

@@ -2,7 +2,6 @@ package io.tenure.backup.open;
 
 import static java.util.stream.Collectors.toSet;
 
-import io.tenure.admin.RestoreClient;
 import io.tenure.backup.BackupException;
 import io.tenure.backup.StateTable;
 import io.tenure.runtime.fields.FieldRow;
@@ -36,9 +35,9 @@ public final class PastShapes {
   private final List<Doubt> doubts = new ArrayList<>();
 
   /** The table must have the registry. It throws if nothing can be compared. */
-  public static PastShapes of(StateTable past, RestoreClient cluster)
-      throws BackupException, IOException, InterruptedException {
-    return new PastShapes(RecordedTypes.historyIn(past), TargetTypes.runningIn(cluster));
+  public static PastShapes of(StateTable past, List<TypeFields> running)
+      throws BackupException, IOException {
+    return new PastShapes(RecordedTypes.historyIn(past), running);
   }
 
   PastShapes(ShapeHistory history, List<TypeFields> running) throws BackupException {

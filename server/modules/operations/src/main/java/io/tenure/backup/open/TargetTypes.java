@@ -22,7 +22,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The types that run in the cluster into which an import goes. It says where a value belongs. */
-final class TargetTypes {
+public final class TargetTypes {
   private static final int MOST_KEPT = 10_000;
   private static final int MOST_NAMED = 20;
 
@@ -40,7 +40,7 @@ final class TargetTypes {
     this.keepsUnknownFields = keepsUnknownFields;
   }
 
-  static List<TypeFields> runningIn(RestoreClient cluster)
+  public static List<TypeFields> runningIn(RestoreClient cluster)
       throws BackupException, InterruptedException {
     try {
       String answer = cluster.send("GET", "import", new byte[0]);

@@ -1,5 +1,7 @@
 package io.tenure.runtime.sql;
 
+import static java.util.stream.Collectors.joining;
+
 import com.google.protobuf.ByteString;
 import io.tenure.api.SqlException;
 import io.tenure.runtime.EmptyState;
@@ -8,9 +10,11 @@ import io.tenure.runtime.Limits;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.shapes.DeclaredMigration;
+import io.tenure.runtime.shapes.TypeFields;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The numbered scripts that some code wants its databases to have had. Any thread may use it. */
@@ -97,6 +101,33 @@ public final class Migrations {
     return scripts.size() > schema.version();
   }
 
+  /**
+   * Why code with these migrations would refuse the database of this row. Most rows tell nothing.
+   */
+  public static Optional<String> objectionTo(
+      ByteString key, ByteString value, List<TypeFields.Migration> declared) {
+    if (!key.equals(SqlKeys.SCHEMA)) {
+      return Optional.empty();
+    }
+    var described =
+        new Migrations(
+            declared.stream()
+                .map(
+                    it ->
+                        new MigrationScript("", it.isReplacement() ? Kind.REPLACEMENT : Kind.PLAIN))
+                .toList(),
+            ByteString.fromHex(declared.stream().map(it -> it.checksum()).collect(joining())),
+            ByteString.fromHex(
+                declared.stream().map(it -> it.earlierChecksum()).collect(joining())),
+            /* leastVersion= */ 0);
+    try {
+      var _ = described.arePendingIn(Schema.decode(value));
+      return Optional.empty();
+    } catch (Violation refusal) {
+      return Optional.of(refusal.getMessage());
+    }
+  }
+
   /** To withdraw the script that has taken its number would have it run a second time. */
   private void requireNotRenumbered(ByteString stored, int version) {
     for (int later = version + 1; later <= scripts.size(); later++) {
@@ -172,6 +203,7 @@ public final class Migrations {
                 type,
                 sound.size() + 1,
                 Checksums.ofTokens(script.text()),
+                Checksums.ofLetters(script.text()),
                 script.kind() == Kind.REPLACEMENT,
                 script.rehearseOn(connection).map(Limits::shorten).orElse("")));
       }
