@@ -16,7 +16,7 @@ A purge has one more step. It replaces each such mark that has no result by the 
 
 ## What is left
 
-A key that an early release stored in quotes or as a UUID in capitals keeps its mark, since only such a mark makes a host look for other spellings. By reading, so does an object that moves to another shard in the middle of its purge. A moment from a base that was taken during the purge refuses the retry of a later life's half-done call.
+[Keys of an early release's forms](erase-keeps-a-key-of-43-characters.md) were mended later. By reading, an object that moves to another shard in the middle of its purge keeps its marks. A moment from a base that was taken during the purge refuses the retry of a later life's half-done call.
 
 ## Cost
 

@@ -13,3 +13,9 @@
 | Save every unnamed call before it leaves, and strike it out by its reply | A commit for every call, and one that has timed out with other arguments would keep the keys for good |
 | The callee announces its call to the alarm | The alarm may no longer be waiting, and a root that is refused starts afresh for ever |
 | Bar, and send again | Built |
+
+## A callee that crashes
+
+Another tester found the same double charge below a *named* call. The callee charged, and its host died. Its next run was rejected before it came to the charge, and said that it had changed nothing, so the alarm took new keys. A client's turn saves a notice before its first independent call, but a callee of saved work saved none.
+
+It now saves each such call before that leaves (`OwnCalls`), which costs one commit for each. The tests are `ThrowingAlarmTest.itsCalleeCrashes…` and `named/alarm-repeats-a-named-charge-after-its-callees-crash.js`.

@@ -30,11 +30,11 @@ class RepeatedErasureTest {
     assertThat(needsPurge(restored)).isFalse();
   }
 
-  /** The object cannot tell this from an edge that died just before it ordered the purge. */
+  /** The object cannot tell whether the edge has ordered it. The coordinators can, by its id. */
   @Test
-  void theEdgeDiesJustAfterOrderingThePurge_noSecondIsNeeded_expectedToFail() {
+  void theEdgeDiesBeforeItReportsThePurge_theObjectAsksAgain() {
     assertThat(needsPurge(REQUEST)).isTrue();
-    assertThat(needsPurge(REQUEST)).as("today's wrong outcome").isTrue();
+    assertThat(needsPurge(REQUEST)).isTrue();
   }
 
   private boolean needsPurge(EraseRequest request) {

@@ -47,6 +47,8 @@ class SpentAnswersTest {
     protected void onAlarm(Alarm alarm) {
       if (alarm.name().equals("through a broker")) {
         object(Clerk.class, "broker").independently("errand").call(Clerk::ask, "half done");
+      } else if (alarm.name().equals("through a broker that throws")) {
+        object(Clerk.class, "broker").independently("errand").call(Clerk::ask, "throws");
       } else {
         ask(alarm.name());
       }
@@ -56,6 +58,8 @@ class SpentAnswersTest {
       object(Clerk.class, "callee").independently("address").call(Clerk::disclose);
       if (turn.equals("half done")) {
         throw new CallFailed("timeout", "not now");
+      } else if (turn.equals("throws")) {
+        throw new IllegalStateException("not at all");
       }
     }
 
@@ -154,16 +158,19 @@ class SpentAnswersTest {
     assertThat(kept).isEmpty();
   }
 
-  /** The broker hears that its own call is spent, and does not pass that on. */
-  @Test
-  void aHalfDoneCalleeIsGivenUp_itsOwnCalleeDropsItsAnswer_expectedToFail() {
-    bench.call(CLERK, "begin", Map.of("turn", "through a broker"));
+  @ParameterizedTest
+  @ValueSource(strings = {"through a broker", "through a broker that throws"})
+  void aCalleeThatHasNotReturnedIsGivenUp_itsOwnCalleeDropsItsAnswer(String turn) {
+    bench.call(CLERK, "begin", Map.of("turn", turn));
     bench.world.runFor(3_000);
+    assertThat(kept).isNotEmpty();
+    bench.restartHosts();
+    bench.world.runFor(20_000);
     bench.call(CLERK, Methods.DELETE, Map.of());
     bench.world.runFor(60_000);
 
-    assertThat(lookups()).isPositive();
-    assertThat(kept).isNotEmpty();
+    assertThat(lookups()).isOne();
+    assertThat(kept).isEmpty();
   }
 
   private void begin(String turn) {

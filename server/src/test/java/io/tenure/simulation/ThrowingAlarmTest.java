@@ -8,6 +8,8 @@ import io.tenure.api.DurableObject;
 import io.tenure.api.ObjectRef;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.Rejected;
+import io.tenure.wire.Call;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +37,7 @@ class ThrowingAlarmTest {
         case "callee's unnamed callee" -> at("agent").call(Biller::passOnIndependently);
         case "two unnamed callees" -> at("agent").independently().call(Biller::passOnIndependently);
         case "unnamed callee's callee" -> at("agent").independently().call(Biller::passOn);
+        case "callee crashes" -> at("agent").independently("pay").call(Biller::chargeIfOpen);
         case "no name at all" -> at("agent").independently().call(Biller::count);
         case "unnamed callee ships" -> at("agent").independently().call(Biller::chargeAndShip);
         case "ships" -> {
@@ -71,6 +74,18 @@ class ThrowingAlarmTest {
 
     public void charge() {
       at("card").independently("charge").call(Biller::add, 1L);
+    }
+
+    /** The shop's balance says how: 0 is slow after the charge, and 1 refuses before it. */
+    public void chargeIfOpen() {
+      long shop = at("shop").call(Biller::balance);
+      if (shop == 1) {
+        throw new Rejected("closed");
+      }
+      charge();
+      if (shop == 0) {
+        at("nobody").within(Duration.ofSeconds(4)).call(Biller::balance);
+      }
     }
 
     public void passOn() {
@@ -153,6 +168,23 @@ class ThrowingAlarmTest {
 
     assertThat(balanceOf("x")).isOne();
     assertThat(balanceOf("stock")).isZero();
+  }
+
+  @Test
+  void itsCalleeCrashesAfterTheCharge_andIsThenRefusedBeforeIt_thatAppliesOnce() {
+    bench.cluster.network.loses =
+        message -> message instanceof Call it && it.getObject().equals("biller/nobody");
+    bench.call("biller/x", "begin", Map.of("way", "callee crashes"));
+    bench.world.runFor(2000);
+    assertThat(balanceOf("card")).isOne();
+    bench.call("biller/shop", "add", Map.of("amount", 1));
+    bench.restartHosts();
+    bench.world.runFor(30_000);
+    bench.call("biller/shop", "add", Map.of("amount", 1));
+    bench.world.runFor(400_000);
+
+    assertThat(balanceOf("x")).isOne();
+    assertThat(balanceOf("card")).isOne();
   }
 
   private void run(String way) {

@@ -94,6 +94,7 @@ final class OneNode implements NodeControls {
           Till.class,
           Tally.class,
           RenewedIdSecretTest.Raffle.class,
+          RenewedIdSecretTest.Foyer.class,
           DroppedEventsTest.Forum.class,
           InstanceTimersTest.Pad.class,
           Tally.Teller.class,

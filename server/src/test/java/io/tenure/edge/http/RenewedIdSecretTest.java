@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableObject;
+import io.tenure.api.Presence;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.IdSecret;
 import java.util.List;
@@ -53,6 +54,16 @@ class RenewedIdSecretTest {
     }
   }
 
+  /** Its hook calls independently, and so is told under a key that others can work out. */
+  public static final class Foyer extends DurableObject {
+    @Override
+    protected void onPresence(Presence change) {
+      for (String _ : change.joined()) {
+        object(Raffle.class, "drum").independently().call(Raffle::keep, randomId());
+      }
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"own turn", "call", "independent call", "message"})
   void newWorkDrawsAnId_itFollowsFromTheNewHalf(String way) {
@@ -87,17 +98,36 @@ class RenewedIdSecretTest {
     assertThat(charges(till)).isEqualTo("1");
   }
 
-  /** Expected to fail: see journal/bugs/upgrade-keeps-the-exposed-secret-of-ids.md. */
   @Test
-  void hookOfASocketDrawsAnId_itFollowsFromTheNewHalf_expectedToFail() {
-    assertThat(ticketOfACloseUnder(BOTH)).hasSize(40).isEqualTo(ticketOfACloseUnder(OLD));
+  void aRawSocketCloses_itsHookDrawsFromTheNewHalf_unlessItHadOpenedBefore() {
+    assertThat(ticketOfACloseUnder(BOTH, BOTH))
+        .hasSize(40)
+        .isEqualTo(ticketOfACloseUnder(BOTH, BOTH))
+        .isNotEqualTo(ticketOfACloseUnder(OTHER_NEW_HALF, OTHER_NEW_HALF));
+    assertThat(ticketOfACloseUnder(OLD, BOTH)).hasSize(40).isEqualTo(ticketOfACloseUnder(OLD, OLD));
   }
 
-  private static String ticketOfACloseUnder(String secret) {
+  @Test
+  void aSocketJoins_itsHookDrawsFromTheNewHalf() {
+    assertThat(ticketOfAJoinUnder(BOTH))
+        .hasSize(40)
+        .isEqualTo(ticketOfAJoinUnder(BOTH))
+        .isNotEqualTo(ticketOfAJoinUnder(OTHER_NEW_HALF));
+  }
+
+  private static String ticketOfAJoinUnder(String secret) {
     TillNode till = nodeWith(secret);
+    new Conversation(till.node).send("GET /v1/objects/foyer/x", "", Conversation.UPGRADE).hear();
+    till.node.loop.runFor(2000);
+    return bodyOf(till.post("/v1/objects/raffle/drum/tickets", ""));
+  }
+
+  private static String ticketOfACloseUnder(String atOpening, String atClose) {
+    TillNode till = nodeWith(atOpening);
     var client =
         new Conversation(till.node).send("GET /v1/raw/raffle/drum", "", Conversation.UPGRADE);
     client.hear();
+    setSecret(till, atClose);
     client.wire.hangUp();
     till.node.loop.runFor(2000);
     return bodyOf(till.post("/v1/objects/raffle/drum/tickets", ""));

@@ -2,7 +2,6 @@ package io.tenure.host;
 
 import io.tenure.cluster.Context;
 import io.tenure.flow.Deadline;
-import io.tenure.host.calls.KeptAnswers;
 import io.tenure.host.lease.ClaimPolicy;
 import io.tenure.host.object.Activation;
 import io.tenure.host.object.Activations;
@@ -208,7 +207,7 @@ final class CallIntake {
     } else if (Methods.isSignal(call.getMethod())) {
       return new Work.Signalled();
     } else if (call.getMethod().equals(Methods.RELEASE_ANSWERS)) {
-      return new Work.Planned(KeptAnswers.release(call));
+      return new Work.Release();
     } else if (call.getOrigin().hasTransaction() && workOfEdge(call) instanceof Work.Invoke) {
       return new Work.Step();
     }
@@ -221,7 +220,7 @@ final class CallIntake {
    */
   private static boolean needsTurnDespite(Reply.Builder mistake, Call call, Work work) {
     if (work instanceof Work.Deliver
-        || work instanceof Work.Planned
+        || work instanceof Work.Release
         || work instanceof Work.Signalled) {
       return true;
     } else if (mistake.getStatus() == Status.FORBIDDEN && WebCalls.isMethod(call.getMethod())) {

@@ -62,9 +62,9 @@ public interface ClusterControls {
 
   /**
    * Has all that is left of these erased objects removed. Gives the round in which that will be
-   * done, or nothing if the coordinator has not taken them in time.
+   * done, or nothing if the coordinator has not taken them in time. Of a recent id it takes none.
    */
-  CompletableFuture<OptionalLong> purge(Map<String, Long> erasuresByObject);
+  CompletableFuture<OptionalLong> purge(long id, Map<String, Long> erasuresByObject);
 
   /** Empty until the node has joined a cluster. A restored cluster has a new one. */
   String id();

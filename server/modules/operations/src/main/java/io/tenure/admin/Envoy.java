@@ -40,7 +40,6 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 
@@ -205,8 +204,8 @@ public final class Envoy implements ClusterControls, Receiver {
   }
 
   @Override
-  public CompletableFuture<OptionalLong> purge(Map<String, Long> erasuresByObject) {
-    Purge.Builder purge = Purge.newBuilder().setId(ThreadLocalRandom.current().nextLong());
+  public CompletableFuture<OptionalLong> purge(long id, Map<String, Long> erasuresByObject) {
+    Purge.Builder purge = Purge.newBuilder().setId(id);
     erasuresByObject.forEach((object, count) -> purge.addObjects(object).addErasures(count));
     return ask(Question.newBuilder().setWish(Wish.newBuilder().setPurge(purge)))
         .thenApply(

@@ -28,8 +28,7 @@ class ForgottenShapesTest {
       Clusters.start(
           "forgotten-shapes",
           "--app="
-              + TestJars.write(
-                  work.resolve("first.jar"), Map.of(), Purse.class, Remigrated.First.class));
+              + TestJars.write(work.resolve("first.jar"), Map.of(), Purse.class, Drawer.class));
 
   ForgottenShapesTest() throws IOException {}
 
@@ -47,9 +46,7 @@ class ForgottenShapesTest {
     String before = "--at=" + Instant.now();
     edge.insist(Call.of("DELETE", purse.adminPath()).withKey("delete")).value();
     edge.insist(Call.of("DELETE", drawer.adminPath()).withKey("delete")).value();
-    Path second =
-        TestJars.write(
-            work.resolve("second.jar"), Map.of(), Relabelled.class, Remigrated.Second.class);
+    Path second = TestJars.write(work.resolve("second.jar"), Map.of(), Relabelled.class);
     tenure.succeed(
         "deploy", second, "--forget=purse.balance", "--forget=drawer:sql-1", "--url=" + edge.url());
     edge.insist(purse.post("label", "{\"text\":\"five\"}").withKey("label")).value();

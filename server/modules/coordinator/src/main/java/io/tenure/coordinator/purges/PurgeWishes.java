@@ -3,10 +3,12 @@ package io.tenure.coordinator.purges;
 import io.tenure.cluster.Layout;
 import io.tenure.coordinator.membership.JurisdictionRules;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Jurisdiction;
 import io.tenure.wire.Purge;
 import io.tenure.wire.Wish;
 import io.tenure.wire.WishAnswer;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -19,6 +21,8 @@ import java.util.stream.Stream;
 public final class PurgeWishes {
   /** Every node has the map, so further purges wait while it has so many bytes of them. */
   private static final int MOST_PURGE_BYTES = 256 << 10;
+
+  private static final int REMEMBERED_PURGES = 128;
 
   /** By their ids. */
   private final Map<Long, Purge> purges = new TreeMap<>();
@@ -79,18 +83,26 @@ public final class PurgeWishes {
       ClusterMap.Builder next = map.toBuilder();
       purges.values().stream()
           .filter(it -> grantedIn(present, it.getId()).isEmpty())
-          .forEach(
-              it ->
-                  Purges.add(
-                      next,
-                      Purge.newBuilder()
-                          .setId(it.getId())
-                          .addAllObjects(it.getObjectsList())
-                          .addAllErasures(it.getErasuresList())));
+          .forEach(it -> grant(it, next));
       map = next.build();
     }
     forget();
     return map;
+  }
+
+  /** A repeat of one that is over gets a round without objects, which still collects receipts. */
+  private static void grant(Purge wish, ClusterMap.Builder map) {
+    Purge.Builder purge = Purge.newBuilder().setId(wish.getId());
+    if (wish.getObjectsCount() > 0 && !map.getRecentPurgesList().contains(wish.getId())) {
+      purge.addAllObjects(wish.getObjectsList()).addAllErasures(wish.getErasuresList());
+      if (map.getFormat() >= Formats.SIXTH) {
+        List<Long> recent = map.getRecentPurgesList();
+        int first = Math.max(0, recent.size() - REMEMBERED_PURGES + 1);
+        List<Long> kept = List.copyOf(recent.subList(first, recent.size()));
+        map.clearRecentPurges().addAllRecentPurges(kept).addRecentPurges(wish.getId());
+      }
+    }
+    Purges.add(map, purge);
   }
 
   public void forget() {

@@ -88,6 +88,8 @@ final class CallAdmission {
     HookFailures.note(call, log);
     if (request.alarm() != null) {
       AlarmKeys.note(call, log);
+    } else if (request.isSavedWork() && request.call.getOrigin().getIsIndependent()) {
+      OwnCalls.note(call, log);
     }
     if (!log.build().equals(earlier.log())) {
       root.saveUnfinished(turn -> earlier.save(log, request, turn));

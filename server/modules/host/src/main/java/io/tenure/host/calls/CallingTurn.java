@@ -239,9 +239,8 @@ public final class CallingTurn {
 
   /** For an alarm whose attempt has thrown. Returns whether the next is to make its calls anew. */
   public boolean startsAfreshIn(Turn saved) {
-    List<KeyedCall> calls = isOpen() ? transaction.getProgress().getKeyedCallsList() : List.of();
     // Code that was stopped at a call has undone nothing, and would pay again in every attempt.
-    if (breaksRuleOfNames() || AlarmKeys.areKept(calls, earlier.log())) {
+    if (breaksRuleOfNames() || AlarmKeys.areKept(keyedCalls(), earlier.log())) {
       return false;
     }
     CallLog.Builder log = AlarmKeys.renewed(earlier.log());
@@ -249,6 +248,10 @@ public final class CallingTurn {
       earlier.save(log, request, saved);
     }
     return true;
+  }
+
+  private List<KeyedCall> keyedCalls() {
+    return isOpen() ? transaction.getProgress().getKeyedCallsList() : List.of();
   }
 
   /** Whether a callee has refused one of the attempt's keys as expired. */
@@ -263,7 +266,10 @@ public final class CallingTurn {
 
   /** Whether some call may stay done although the turn does not take effect. */
   public boolean mayHaveChangedOthers() {
-    return callsIndependently || hasAppliedPlainCall || (call != null && wantsPlainWrite());
+    return callsIndependently
+        || hasAppliedPlainCall
+        || earlier.log().getOwnCallsCount() > 0
+        || (call != null && wantsPlainWrite());
   }
 
   /**
@@ -780,7 +786,7 @@ public final class CallingTurn {
         saved.noteChangeOfCalleesFields();
       }
     }
-    if (request.isOverAfter(outcome)) {
+    if (request.isOverAfter(outcome) && OwnCalls.areAllAmong(keyedCalls(), earlier.log())) {
       earlier.deleteRows(saved);
     }
     if (isOpen() && isRoot() && request.isSavedWork()) {

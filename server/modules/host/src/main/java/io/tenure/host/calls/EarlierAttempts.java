@@ -8,6 +8,7 @@ import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.wire.CallLog;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.KeyRecord;
+import io.tenure.wire.KeyedCall;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.UnfinishedTurn;
 import java.nio.ByteBuffer;
@@ -85,11 +86,16 @@ public final class EarlierAttempts {
         .anyMatch(log -> log.getAnsweredCount() > 0);
   }
 
-  /** The caller will not repeat its call under this key. */
-  static void release(String key, TurnState state) {
-    if (state.get(rowOf(StateKeys.CALL_LOG, key)) != null) {
+  /** The caller will not repeat its call under this key. Returns the calls that it had led to. */
+  static List<KeyedCall> release(String key, TurnState state) {
+    ByteString row = state.get(rowOf(StateKeys.CALL_LOG, key));
+    if (row != null) {
       state.delete(rowOf(StateKeys.CALL_LOG, key));
     }
+    return parse(CallLog.parser(), row)
+        .filter(it -> it.getCallKey().equals(key))
+        .map(CallLog::getOwnCallsList)
+        .orElse(List.of());
   }
 
   CallLog log() {

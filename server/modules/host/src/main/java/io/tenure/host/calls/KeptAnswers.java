@@ -2,15 +2,16 @@ package io.tenure.host.calls;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.tenure.host.turn.TurnPlan;
+import io.tenure.host.turn.Turn;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.TurnState;
 import io.tenure.wire.Call;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyRecord;
-import io.tenure.wire.Reply;
+import io.tenure.wire.KeyedCall;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.Status;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -100,24 +101,24 @@ public final class KeptAnswers {
     return FoundKey.newBuilder().setExpired(true).build();
   }
 
-  /** The turn that drops the answers which the caller has released. */
-  public static TurnPlan release(Call call) {
-    return turn -> {
-      call.getOrigin().getReleasedAnswersList().stream()
-          .filter(name -> name.length() <= 2 * KEY_LENGTH)
-          .limit(MOST_RELEASED)
-          .forEach(
-              name -> {
-                KeyRecord row = name.length() == KEY_LENGTH ? read(turn, name) : null;
-                if (row != null && row.getIsContinued()) {
-                  // A caller whose call has timed out does not know the answer's size.
-                  turn.clear(rowOf(name + "."), rowOf(name + "/"));
-                }
-                turn.delete(rowOf(name));
-                EarlierAttempts.release(name, turn);
-              });
-      return Reply.newBuilder().setStatus(Status.OK);
-    };
+  /** The turn that drops the answers which the caller has released, and passes that on. */
+  public static void release(Call call, CallingObject callee, Turn turn) {
+    List<String> names =
+        call.getOrigin().getReleasedAnswersList().stream()
+            .filter(name -> name.length() <= 2 * KEY_LENGTH)
+            .limit(MOST_RELEASED)
+            .toList();
+    List<KeyedCall> further = new ArrayList<>();
+    for (String name : names) {
+      KeyRecord row = name.length() == KEY_LENGTH ? read(turn, name) : null;
+      if (row != null && row.getIsContinued()) {
+        // A caller whose call has timed out does not know the answer's size.
+        turn.clear(rowOf(name + "."), rowOf(name + "/"));
+      }
+      turn.delete(rowOf(name));
+      further.addAll(EarlierAttempts.release(name, turn));
+    }
+    new SpentAnswers(callee).passOn(turn, further);
   }
 
   /** For an erasure, which also withdraws the keys' own results. A repeat finds its key expired. */

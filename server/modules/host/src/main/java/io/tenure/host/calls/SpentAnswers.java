@@ -61,6 +61,14 @@ public record SpentAnswers(CallingObject caller) {
     return true;
   }
 
+  /** For a callee whose own answer is spent. It may have to load a row. */
+  void passOn(Turn turn, List<KeyedCall> calls) {
+    if (!calls.isEmpty() && isUnderstood()) {
+      var _ = new OutboxRows(turn).head();
+      post(turn, calls);
+    }
+  }
+
   private void post(Turn turn, List<KeyedCall> calls) {
     OutboxItem.Builder item = OutboxItem.newBuilder().setReceiver(RECEIVER);
     calls.forEach(call -> item.addSpentCalls(brief(call)));
@@ -80,7 +88,7 @@ public record SpentAnswers(CallingObject caller) {
     }
   }
 
-  private static KeyedCall brief(KeyedCall call) {
+  static KeyedCall brief(KeyedCall call) {
     return KeyedCall.newBuilder()
         .setCallee(call.getCallee())
         .setKey(call.getKey())

@@ -455,6 +455,9 @@ final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       loader().load(turn);
     } else if (turn.demandedUpkeep() != null) {
       upkeep = turn.demandedUpkeep();
+      if (waiting.first().work instanceof Work.Ring ring && ring.marksSweep(activation)) {
+        upkeep.markAsOfSweep();
+      }
       if (!(request.work instanceof Work.Step)) {
         // It may take an hour. A called turn's locks end sooner, when its root runs out of time.
         request.abandonAttempt();

@@ -5,6 +5,7 @@ import io.tenure.host.turn.Upkeep;
 import io.tenure.runtime.CodeGate;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
+import io.tenure.runtime.TurnState;
 import io.tenure.runtime.TurnTask;
 import io.tenure.runtime.Turns;
 
@@ -73,12 +74,25 @@ final class UpkeepRun extends TurnTask {
     } else if (turn.missing() != null) {
       runner.loader().load(turn);
     } else if (!turn.wasCalledOff() && outcome instanceof Outcome.Returned) {
-      runner.saveAside(turn, null);
-      runner.trimCache();
+      save();
     } else if (!turn.wasCalledOff()) {
       runner.upkeep = due.failedWith(outcome, nowNanos);
     }
     runner.activation.advance();
+  }
+
+  private void save() {
+    try {
+      if (due.isOfSweep()) {
+        turn.markAsSweep();
+        new RestoreRows(turn).noteSweep(runner.live);
+      }
+    } catch (TurnState.NotLoaded _) {
+      runner.loader().load(turn);
+      return;
+    }
+    runner.saveAside(turn, null);
+    runner.trimCache();
   }
 
   @Override

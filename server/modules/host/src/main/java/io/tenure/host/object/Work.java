@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.cluster.Context;
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.alarms.StepAlarms;
+import io.tenure.host.calls.KeptAnswers;
 import io.tenure.host.idempotency.StrangersKeys;
 import io.tenure.host.idempotency.UsualSpelling;
 import io.tenure.host.outbox.DeadLetterWork;
@@ -437,6 +438,10 @@ public sealed interface Work {
       return activation.tenancy.shared.context().layout().map().getFormat() >= Formats.SIXTH;
     }
 
+    boolean marksSweep(Activation activation) {
+      return isSweep() && hasSixthFormat(activation);
+    }
+
     private boolean isSweep() {
       return alarm.name().equals(AlarmTable.SWEEP);
     }
@@ -445,7 +450,7 @@ public sealed interface Work {
     public void record(
         Request request, Activation activation, Turn turn, Outcome outcome, Reply.Builder reply) {
       HostContext shared = activation.tenancy.shared;
-      if (outcome.isAttempt() && isSweep() && hasSixthFormat(activation)) {
+      if (outcome.isAttempt() && marksSweep(activation)) {
         turn.markAsSweep();
       }
       if (!outcome.isAttempt()) {
@@ -527,6 +532,20 @@ public sealed interface Work {
     @Override
     public boolean hasChainedKeys(Request request, boolean ifUndecided) {
       return request.call.getOrigin().getEnvelope().getHasChainedKeys();
+    }
+  }
+
+  /** Another object will not repeat some of its calls. See {@link KeptAnswers}. */
+  record Release() implements Work {
+    @Override
+    public Start prepare(Request request, Activation activation, Turn turn) {
+      KeptAnswers.release(request.call, activation, turn);
+      return Start.answer(Replies.ok());
+    }
+
+    @Override
+    public boolean isSaved(Request request) {
+      return true;
     }
   }
 

@@ -14,6 +14,7 @@ import io.tenure.runtime.Outcome;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.DeadLetter;
+import io.tenure.wire.IdSecret;
 import io.tenure.wire.PresenceReport;
 import io.tenure.wire.Reply;
 import java.time.Duration;
@@ -61,7 +62,7 @@ public final class PresenceHook {
   private final Pacer pacer;
   private final SocketRoll roll = new SocketRoll();
   private final SavedChanges saved;
-  private final First first = new First();
+  private final First first;
 
   /** The ids that have a single. It is in one of the queues, or pauses, or is being told. */
   private final Set<String> singled = new HashSet<>();
@@ -70,7 +71,7 @@ public final class PresenceHook {
   private final Queue<Single> retries = new ArrayDeque<>();
 
   /** The one that is queued, or that has to be queued again. Null if there is none. */
-  private Telling current = first;
+  private Telling current;
 
   private boolean isQueued;
   private boolean isBatchUnsaved;
@@ -82,6 +83,8 @@ public final class PresenceHook {
     this.context = activation.tenancy().context();
     this.pacer = new Pacer(context.loop(), PAUSE, this::tell);
     this.saved = new SavedChanges(activation);
+    this.first = new First();
+    this.current = first;
   }
 
   boolean isEmpty() {
@@ -181,8 +184,13 @@ public final class PresenceHook {
   }
 
   /** Unless its turn {@linkplain #moveOn moves on}, it keeps its place and is queued again. */
-  private abstract static class Telling implements TurnPlan {
+  private abstract class Telling implements TurnPlan {
     final PresenceChange change;
+
+    /** No other owner tells it again, so only this one has to remember that. */
+    private final boolean hasNewIds =
+        IdSecret.hasNewHalf(activation.tenancy().context().layout().map());
+
     ByteString arguments = ByteString.EMPTY;
 
     Telling(PresenceChange change) {
@@ -205,6 +213,11 @@ public final class PresenceHook {
     @Override
     public String callKey() {
       return "";
+    }
+
+    @Override
+    public boolean hasNewIds(boolean ifUndecided) {
+      return hasNewIds;
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.wire.Call;
+import io.tenure.wire.IdSecret;
 import io.tenure.wire.Methods;
 import io.tenure.wire.RawCalls;
 import io.tenure.wire.Reply;
@@ -73,6 +74,10 @@ public final class RawCall {
           yield gone();
         }
         rows.add(socket, stream);
+        if (activation.type().hasHook(ObjectType.SOCKET_CLOSE_HOOK)
+            && IdSecret.hasNewHalf(activation.tenancy().context().layout().map())) {
+          rows.noteNewIds(socket);
+        }
         turn.markAsAdmittingRawSocket();
         yield null;
       }

@@ -87,6 +87,7 @@ final class RawCloseHook {
   private final class Telling implements TurnPlan {
     private final long socket;
     private RawCalls.Closing why;
+    private boolean hasNewIds;
     private boolean isOver;
 
     Telling(long socket) {
@@ -96,6 +97,7 @@ final class RawCloseHook {
     @Override
     public Reply.Builder prepare(Turn turn) {
       why = rows.apply(turn).closingOf(socket);
+      hasNewIds = why != null && rows.apply(turn).hasNewIds(socket);
       if (why != null && activation.type().hasHook(ObjectType.SOCKET_CLOSE_HOOK)) {
         return null;
       }
@@ -111,7 +113,7 @@ final class RawCloseHook {
     /** The next need not wait until this one is saved. */
     private void end(Turn turn) {
       if (why != null) {
-        rows.apply(turn).remove(socket);
+        rows.apply(turn).remove(socket, hasNewIds);
       }
       closed.remove(socket);
       isOver = true;
@@ -143,6 +145,11 @@ final class RawCloseHook {
     @Override
     public String callKey() {
       return "raw close " + SocketIds.format(socket);
+    }
+
+    @Override
+    public boolean hasNewIds(boolean ifUndecided) {
+      return hasNewIds;
     }
 
     @Override

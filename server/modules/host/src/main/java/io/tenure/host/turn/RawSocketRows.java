@@ -34,6 +34,16 @@ public record RawSocketRows(Turn turn, Set<Long> streams, boolean isAdmitting)
     turn.put(keyOf(socket), RawCalls.bytesOf(stream));
   }
 
+  /** For a new socket. No earlier release can have begun the turn that tells of its close. */
+  public void noteNewIds(long socket) {
+    turn.put(newIdsKeyOf(socket), ByteString.EMPTY);
+  }
+
+  /** Whether that turn draws its random ids from the new half of the secret. */
+  public boolean hasNewIds(long socket) {
+    return turn.get(newIdsKeyOf(socket)) != null;
+  }
+
   /** Returns 0 unless the socket is open. */
   public long streamOf(long socket) {
     return streams.isEmpty() ? 0 : streamIn(turn.get(keyOf(socket)));
@@ -58,7 +68,10 @@ public record RawSocketRows(Turn turn, Set<Long> streams, boolean isAdmitting)
   }
 
   /** It reads nothing. */
-  public void remove(long socket) {
+  public void remove(long socket, boolean hasNewIds) {
+    if (hasNewIds) {
+      turn.delete(newIdsKeyOf(socket));
+    }
     turn.delete(keyOf(socket));
     turn.delete(attachmentKeyOf(socket));
   }
@@ -187,6 +200,10 @@ public record RawSocketRows(Turn turn, Set<Long> streams, boolean isAdmitting)
 
   private static ByteString keyOf(long socket) {
     return StateKeys.RAW_SOCKET.concat(RawCalls.bytesOf(socket));
+  }
+
+  private static ByteString newIdsKeyOf(long socket) {
+    return attachmentKeyOf(socket).concat(ByteString.copyFrom(new byte[1]));
   }
 
   private static ByteString attachmentKeyOf(long socket) {

@@ -25,6 +25,7 @@ public final class Upkeep {
 
   private final Consumer<TurnState> work;
   private Ticket.Mode mode = Ticket.Mode.UPKEEP;
+  private boolean isOfSweep;
   private RuntimeException failure;
   private long sinceNanos;
   private long pauseEndNanos;
@@ -37,7 +38,17 @@ public final class Upkeep {
   public Upkeep provedLong() {
     var again = new Upkeep(work);
     again.mode = Ticket.Mode.LONG_UPKEEP;
+    again.isOfSweep = isOfSweep;
     return again;
+  }
+
+  /** It only erases deleted data, as the turn that has demanded it does. */
+  public void markAsOfSweep() {
+    isOfSweep = true;
+  }
+
+  public boolean isOfSweep() {
+    return isOfSweep;
   }
 
   public Ticket ticket() {

@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -141,7 +142,7 @@ record EraseRoute(ClusterControls cluster, HttpConnection client, Executor loop)
           }
         });
     return cluster
-        .purge(erasures)
+        .purge(idOfPurge(request, said), erasures)
         .thenComposeAsync(
             round ->
                 round.isPresent()
@@ -156,6 +157,23 @@ record EraseRoute(ClusterControls cluster, HttpConnection client, Executor loop)
                         late(
                             "the objects are deleted, but no coordinator could order their purge yet; ask again")),
             loop);
+  }
+
+  /**
+   * An edge may die between ordering a final purge and telling the objects. Its repeat has the same
+   * id, which the coordinators remember for a while. Any other purge has to be made each time.
+   */
+  static long idOfPurge(EraseRequest request, Map<String, Erased> said) {
+    Map<String, Erased> purged = new TreeMap<>(said);
+    purged.values().removeIf(it -> !it.needsPurge());
+    if (purged.isEmpty() || !purged.values().stream().allMatch(Erased::isFinal)) {
+      return ThreadLocalRandom.current().nextLong();
+    }
+    long id = Hashes.mix(request.getCommand()) + request.getCluster();
+    for (Map.Entry<String, Erased> each : purged.entrySet()) {
+      id = Hashes.mix(Hashes.mix(id + Hashes.of(each.getKey())) + each.getValue().erasures());
+    }
+    return id;
   }
 
   private static JsonNode parse(ByteString body) throws Refusal {

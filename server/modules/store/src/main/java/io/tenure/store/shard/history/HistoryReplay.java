@@ -107,6 +107,9 @@ public final class HistoryReplay {
   }
 
   private void change(RowChange row) {
+    if (row.hasStandIn()) {
+      change(row.getStandIn());
+    }
     byte[] key = row.getKey().toByteArray();
     if (RowKey.of(key) instanceof RowKey.SeriesRow(_, int seriesBytes)) {
       ArrivingRows.change(table, Arrays.copyOf(key, seriesBytes), row);

@@ -49,7 +49,11 @@ public final class Scrub {
   private static void addWhatIsLeft(ObjectPiece.Row row, ObjectPiece.Builder left) {
     HashedKeys.hashForMark(row.getKey())
         .ifPresentOrElse(
-            hash -> left.setKeyHashes(left.getKeyHashes().concat(hash)),
+            hash -> {
+              left.setKeyHashes(left.getKeyHashes().concat(hash));
+              HashedKeys.standInFor(left.getObject(), row.getKey())
+                  .ifPresent(it -> left.addRows(row.toBuilder().setKey(it)));
+            },
             () ->
                 ofRow(row.getKey(), row.getValue())
                     .ifPresent(it -> left.addRows(row.toBuilder().setValue(it))));
@@ -78,14 +82,18 @@ public final class Scrub {
     if (!change.getRow().hasValue()) {
       return withoutRow(change);
     }
-    return HashedKeys.hashForMark(change.getRow().getKey())
-        .map(hash -> ByteString.copyFrom(Rows.hashedMark(change.getObject(), hash)))
-        .map(
-            key ->
-                change.toBuilder()
-                    .setRow(RowChange.newBuilder().setKey(key).setValue(ByteString.EMPTY))
-                    .build())
-        .orElse(change);
+    RowChange mark = change.getRow();
+    Optional<ByteString> hash = HashedKeys.hashForMark(mark.getKey());
+    if (hash.isEmpty()) {
+      return change;
+    }
+    RowChange.Builder hashed =
+        RowChange.newBuilder()
+            .setKey(ByteString.copyFrom(Rows.hashedMark(change.getObject(), hash.get())))
+            .setValue(ByteString.EMPTY);
+    HashedKeys.standInFor(change.getObject(), mark.getKey())
+        .ifPresent(it -> hashed.setStandIn(mark.toBuilder().setKey(it)));
+    return change.toBuilder().setRow(hashed).build();
   }
 
   /**
@@ -252,6 +260,7 @@ public final class Scrub {
     }
     left.rare()
         .setDeletesObject(true)
+        .setHasNoOldKeys(commit.rare().getHasNoOldKeys())
         .setErasures(commit.rare().getErasures())
         .setSkipsEventsThrough(commit.rare().getSkipsEventsThrough());
     ScrubbedCommit.Builder scrubbed =

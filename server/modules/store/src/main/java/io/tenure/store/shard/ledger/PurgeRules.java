@@ -79,7 +79,7 @@ public final class PurgeRules {
     if (stored == null) {
       return;
     } else if (RowKey.of(row) instanceof RowKey.KeyMarkRow(String object)) {
-      hashMark(object, ByteString.copyFrom(row), ByteBuffer.wrap(stored).getLong());
+      hashMark(object, ByteString.copyFrom(row), stored);
       return;
     }
     KeyRecord record = Records.parse(KeyRecord.parser(), stored);
@@ -94,10 +94,15 @@ public final class PurgeRules {
   }
 
   /** A mark that still has its result is a later life's, and says where that result is. */
-  private void hashMark(String object, ByteString mark, long filedMillis) {
+  private void hashMark(String object, ByteString mark, byte[] stored) {
+    long filedMillis = ByteBuffer.wrap(stored).getLong();
     String key = HashedKeys.keyInMark(mark).orElseThrow();
     Optional<ByteString> hash = HashedKeys.hashForMark(mark);
     if (hash.isPresent() && table.get(Rows.markedKeyResult(filedMillis, object, key)) == null) {
+      // Only a later format has hashed a key beside its mark.
+      if (table.get(Rows.hashedMark(object, hash.get())) == null) {
+        HashedKeys.standInFor(object, mark).ifPresent(it -> table.put(it.toByteArray(), stored));
+      }
       keys.adoptMarks(object, hash.get());
       table.put(table.newRow().add(mark.toByteArray()));
     }

@@ -43,6 +43,11 @@ public final class HashedKeys {
   /** For a shard whose first leader has not set its clock yet. */
   private static final long ASSUMED_WINDOW_MILLIS = Duration.ofHours(1).toMillis();
 
+  /** These keys are a stored format. */
+  private static final String LIKE_A_CALLERS_HASH = "erased-" + "0".repeat(36);
+
+  private static final String IN_QUOTES = '"' + LIKE_A_CALLERS_HASH + '"';
+
   private final Table table;
   private final MessageDigest sha256;
 
@@ -95,12 +100,23 @@ public final class HashedKeys {
 
   /**
    * The hash that refuses the same calls as this mark, which spells out its key. Empty for any
-   * other row, and for a key whose form tells a host to look for {@link OldKeys}.
+   * other row, and for a {@linkplain #standInFor stand-in}.
    */
   public static Optional<ByteString> hashForMark(ByteString row) {
     return keyInMark(row)
-        .filter(key -> KeySpellings.usual(key).equals(key) && !OldKeys.mayBeCallersHash(key))
+        .filter(key -> !key.equals(LIKE_A_CALLERS_HASH) && !key.equals(IN_QUOTES))
         .map(key -> hashOf(key, newDigest()));
+  }
+
+  /**
+   * The form of some keys tells a host to look for {@link OldKeys}. The hash of such a mark needs
+   * this mark beside it, which has the same form and nothing of the key. Empty for any other row.
+   */
+  public static Optional<ByteString> standInFor(String object, ByteString row) {
+    return keyInMark(row)
+        .filter(key -> !KeySpellings.usual(key).equals(key) || OldKeys.mayBeCallersHash(key))
+        .map(key -> OldKeys.mayBeCallersHash(key) ? LIKE_A_CALLERS_HASH : IN_QUOTES)
+        .map(key -> ByteString.copyFrom(Rows.keyMark(object, key)));
   }
 
   /** Empty unless the row is a mark that spells out its key. */

@@ -3,9 +3,11 @@ package io.tenure.store.shard.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tenure.legacy.OldKeys;
 import io.tenure.store.shard.rows.HashedKeys;
 import io.tenure.store.shard.rows.Rows;
 import io.tenure.wire.Change;
+import io.tenure.wire.KeySpellings;
 import io.tenure.wire.ObjectPiece;
 import io.tenure.wire.RowChange;
 import java.util.List;
@@ -69,21 +71,27 @@ class ScrubTest {
         .doesNotContain("ann@");
   }
 
-  /** An early release made keys of this form of a caller and its key, and a host looks for them. */
-  @Test
-  void aKeyLooksLikeAnEarlyReleasesHash_itsMarkIsHashedToo_expectedToFail() {
-    ByteString mark = ByteString.copyFrom(Rows.keyMark("order/1", "ann" + "0".repeat(40)));
-    ObjectPiece piece =
-        MARKED.toBuilder().setRows(0, ObjectPiece.Row.newBuilder().setKey(mark)).build();
-    assertThat(Scrub.of(piece).getRows(0).getKey()).as("today's wrong outcome").isEqualTo(mark);
-  }
+  /** A host looks for an early release's keys only if it finds a mark of such a form. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ann0000000000000000000000000000000000000000", "\"ann\""})
+  void aKeyHasAnEarlyReleasesForm_itIsHashed_andAMarkOfThatFormStandsIn(String key) {
+    ByteString mark = ByteString.copyFrom(Rows.keyMark("order/1", key));
+    ByteString hash = HashedKeys.hashOf(key, HashedKeys.newDigest());
+    RowChange.Builder row = RowChange.newBuilder().setKey(mark).setValue(ByteString.EMPTY);
 
-  /** A host looks for other spellings of a key only if it finds such a mark. */
-  @Test
-  void anEarlyReleaseHasKeptAKeysQuotes_itsMarkIsHashedToo_expectedToFail() {
-    ByteString quoted = ByteString.copyFrom(Rows.keyMark("order/1", "\"ann\""));
-    ObjectPiece piece =
-        MARKED.toBuilder().setRows(0, ObjectPiece.Row.newBuilder().setKey(quoted)).build();
-    assertThat(Scrub.of(piece).getRows(0).getKey()).isEqualTo(quoted);
+    ObjectPiece left =
+        Scrub.of(MARKED.toBuilder().setRows(0, ObjectPiece.Row.newBuilder().setKey(mark)).build());
+    Change arrival = Scrub.of(Change.newBuilder().setObject("order/1").setRow(row).build());
+
+    assertThat(left.getKeyHashes()).isEqualTo(hash);
+    String standIn = HashedKeys.keyInMark(left.getRows(0).getKey()).orElseThrow();
+    assertThat(standIn).doesNotContain("ann");
+    assertThat(OldKeys.mayBeCallersHash(standIn)).isEqualTo(OldKeys.mayBeCallersHash(key));
+    assertThat(KeySpellings.usual(standIn).equals(standIn))
+        .isEqualTo(KeySpellings.usual(key).equals(key));
+    assertThat(arrival.getRow().getKey().toByteArray()).isEqualTo(Rows.hashedMark("order/1", hash));
+    assertThat(arrival.getRow().getStandIn().getKey()).isEqualTo(left.getRows(0).getKey());
+    assertThat(Scrub.of(left)).isEqualTo(left);
+    assertThat(Scrub.of(arrival)).isEqualTo(arrival);
   }
 }
