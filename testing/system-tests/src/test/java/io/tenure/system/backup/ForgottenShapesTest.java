@@ -50,7 +50,7 @@ class ForgottenShapesTest {
     tenure.succeed(
         "deploy", second, "--forget=purse.balance", "--forget=drawer:sql-1", "--url=" + edge.url());
     edge.insist(purse.post("label", "{\"text\":\"five\"}").withKey("label")).value();
-    edge.insist(drawer.post("add", "{}").withKey("add again")).value();
+    edge.insist(drawer.post("add", "{}").withKey("again")).value();
     String after = "--at=" + Instant.now();
 
     assertThat(

@@ -123,12 +123,18 @@ public final class PurgeRules {
     return KeyRecord.newBuilder().setStatus(Status.KEY_EXPIRED).setIsWithdrawn(true);
   }
 
-  /** This shard may have had a later attempt under the key, but none after a final result. */
+  /**
+   * This shard may have had a later attempt under the key, but none after a final result. A
+   * withdrawal replaces nothing, since it may be that of a result which has been handed on.
+   */
   private void adopt(ObjectPiece.Row left) {
     byte[] row = left.getKey().toByteArray();
     byte[] own = table.get(row);
     if (RowKey.of(row) instanceof RowKey.KeyResultRow result
-        && (own == null || (leavesKeyFree(own) && !leavesKeyFree(left.getValue().toByteArray())))) {
+        && (own == null
+            || (leavesKeyFree(own)
+                && !leavesKeyFree(left.getValue().toByteArray())
+                && !isWithdrawn(left.getValue())))) {
       keys.adoptResult(result.millis(), row, left.getValue().toByteArray());
     }
   }

@@ -54,11 +54,17 @@ public final class Border {
     return lease.getSequence() == 0 && lease.getMovedTo() == 0;
   }
 
-  /** A move during a purge could bring results into a shard that has already looked for them. */
   boolean barsArrival(String object) {
-    return isStranger(object)
-        || groups.map().getPurgesList().stream()
-            .filter(purge -> purge.getRound() > groups.map().getEndedPurgeRound())
-            .anyMatch(purge -> purge.getObjectsList().contains(object));
+    return isStranger(object) || awaitsPurge(object);
+  }
+
+  /**
+   * A move during a purge could bring results into a shard that has already looked for them. Nor
+   * may one begin, since the purge waits for it to be given up.
+   */
+  boolean awaitsPurge(String object) {
+    return groups.map().getPurgesList().stream()
+        .filter(purge -> purge.getRound() > groups.map().getEndedPurgeRound())
+        .anyMatch(purge -> purge.getObjectsList().contains(object));
   }
 }

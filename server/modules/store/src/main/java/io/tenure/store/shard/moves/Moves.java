@@ -215,7 +215,10 @@ public final class Moves {
     }
     return target == shard()
         ? request.getStays()
-        : !request.getStays() && hasRoomForMoveTo(target) && groups.isShard(target);
+        : !request.getStays()
+            && hasRoomForMoveTo(target)
+            && groups.isShard(target)
+            && !border.awaitsPurge(object);
   }
 
   public long roomForMoves() {

@@ -19,6 +19,7 @@ import io.tenure.wire.PurgeState;
 import io.tenure.wire.RowChange;
 import io.tenure.wire.ShareTables;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,8 +58,8 @@ final class PurgeRound implements AutoCloseable {
 
   private final List<String> prefixes;
 
-  /** A replica of format 5 would take a mark for a result. */
-  private final boolean hashesMarks;
+  /** A replica of format 5 would take a mark for a result, or put one in a result's place. */
+  private final boolean hasSixthFormat;
 
   private Step step = Step.BEGINNING;
 
@@ -80,7 +81,7 @@ final class PurgeRound implements AutoCloseable {
     this.moves = moves;
     this.round = map.getPurgeRound();
     this.prefixes = prefixes;
-    this.hashesMarks = map.getFormat() >= Formats.SIXTH;
+    this.hasSixthFormat = map.getFormat() >= Formats.SIXTH;
     this.resumeNanos = moves.nanoTime();
     map.getPurgesList().stream()
         .filter(purge -> purge.getRound() == round)
@@ -133,7 +134,7 @@ final class PurgeRound implements AutoCloseable {
       }
       case WITHDRAWING -> {
         step = Step.HASHING_MARKS;
-        if (hashesMarks && !erased.isEmpty()) {
+        if (hasSixthFormat && !erased.isEmpty()) {
           scan = scanFor(Rows.KEY_MARK, erased::containsKey);
         }
         advance();
@@ -161,23 +162,24 @@ final class PurgeRound implements AutoCloseable {
   }
 
   /**
-   * A move has taken the results of opaque keys along. Those that this round erases stay here,
-   * since their new shard may have looked for them already.
+   * A move has taken the results of opaque keys along. An erased result goes as the mark of its
+   * withdrawal, since its new shard may have looked for it already, and no backup has this shard's.
    */
   private void handOn(List<ShareScan.Row> rows) {
-    List<ObjectPiece.Row> left =
-        rows.stream()
-            .filter(row -> row.key() instanceof RowKey.KeyResultRow it && it.isOfTimedKey())
-            .filter(row -> !isFromBeforeErasure(row))
-            .map(ShareScan.Row::contents)
-            .filter(row -> !PurgeRules.isWithdrawn(row.getValue()))
-            .map(
-                row ->
-                    ObjectPiece.Row.newBuilder()
-                        .setKey(row.getKey())
-                        .setValue(row.getValue())
-                        .build())
-            .toList();
+    List<ObjectPiece.Row> left = new ArrayList<>();
+    for (ShareScan.Row row : rows) {
+      if (!(row.key() instanceof RowKey.KeyResultRow result) || !result.isOfTimedKey()) {
+        continue;
+      }
+      ByteString value = row.contents().getValue();
+      ObjectPiece.Row.Builder copy = ObjectPiece.Row.newBuilder().setKey(row.contents().getKey());
+      if (PurgeRules.isWithdrawn(value) || !isFromBeforeErasure(row)) {
+        left.add(copy.setValue(value).build());
+      } else if (!PurgeRules.hadNoEffect(Records.parse(KeyRecord.parser(), value))) {
+        left.add(copy.setValue(PurgeRules.withdrawal()).build());
+      }
+    }
+    left.removeIf(it -> !hasSixthFormat && PurgeRules.isWithdrawn(it.getValue()));
     hasHandedOn |= !left.isEmpty();
     isHandingOn = true;
     purging.leftBehind.handOn(
