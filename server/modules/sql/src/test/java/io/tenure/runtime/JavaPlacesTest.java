@@ -254,8 +254,9 @@ class JavaPlacesTest {
         public static class Bank extends DurableObject {
           final Cell<Account> account = cell("account", Account.class);
         }
-        """;
-    return load(source.formatted(members, body)).places();
+        """
+            .formatted(members, body);
+    return load(source).places();
   }
 
   @ParameterizedTest
