@@ -36,4 +36,12 @@ The first row's code is the same in both columns. The changes were not timed one
 ## How it was checked
 
 The tests of floods, unread answers and stopping were written for Netty's codec, and pass. One of them now runs its channel's tasks itself, which the old codec's empty flushes had done for it.
-`Http2StreamsTest` is new, and has the rules that Netty used to keep. curl, nghttp2, Node's client and the JDK's all work with it. We could not install `h2spec`, so no suite for conformance has run.
+`Http2StreamsTest` is new, and has the rules that Netty used to keep. curl, nghttp2, Node's client and the JDK's all work with it.
+
+`h2spec` (af83a65, strict, without TLS) passes 139 of its 147 cases, and skips one. It had found that a head without a method, scheme or path was [not reset as malformed](bugs/http2-head-without-a-target.md). These seven remain, and no call runs in any of them:
+
+| Cases | What the edge does | Why |
+|--:|---|---|
+| 1 | Answers a wrong preface in HTTP/1.1 | One port speaks both |
+| 4 | Ignores data on a stream that it has answered or that was reset | The suite follows RFC 7540, and RFC 9113 allows that |
+| 2 | Resets a stream whose id is old, and keeps the connection | It keeps no record of closed streams, so that head may be a trailer which crossed its reset |

@@ -77,4 +77,4 @@ Torture had once found `ack-before-sync` and still failed its test. It called a 
 The tests of `raft`, the schedules, all of `PlantedBugsTest`, torture's seed 1 with nine faults of disks, `checks/full-disks`, and the seven scripts of `checks/defects` that damage or measure a log. Ten faults that were planted in the log's code each failed one of its unit tests.
 [The check from outside](outside-runs.md#a-run-on-the-nodes-log) lost nothing through four losses of power, but broke its limit on waits.
 
-We have not measured how long a sync takes while tables are merged on the same disk. Nothing has run on macOS, or on a file system with a journal, where a replica's own sync may hold up the node's. The fuzzer has only replayed its corpus.
+We have not measured how long a sync takes while tables are merged on the same disk. Nothing has run on macOS, or on a file system with a journal, where a replica's own sync may hold up the node's. The fuzzer's targets `record`, `entry`, `append`, `checkpoint` and `batch` ran for 200 s each, with 2.8 to 52 million inputs, and found nothing.

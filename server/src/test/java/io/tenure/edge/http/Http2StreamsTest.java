@@ -25,6 +25,7 @@ import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.tenure.edge.http.Http2Frames.Frame;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -120,6 +121,25 @@ class Http2StreamsTest {
         .extracting(Frame::payload)
         .containsExactly(PROTOCOL_ERROR, PROTOCOL_ERROR, PROTOCOL_ERROR);
     assertThat(heardBy(client, DATA)).containsExactly(new Frame(DATA, 7, "1"));
+  }
+
+  @Test
+  void headLacksItsMethodSchemeOrPath_theStreamIsResetAsMalformed() {
+    connect("");
+    String get = bytes(0x82);
+    String http = bytes(0x86);
+    String root = bytes(0x84);
+
+    int stream = -1;
+    for (String lines : List.of(http + root, get + root, get + http)) {
+      stream += 2;
+      client.send(frame(HEADERS, END_HEADERS | END_STREAM, stream, lines));
+    }
+
+    assertThat(heardBy(client, RESET))
+        .extracting(Frame::payload)
+        .containsExactly(PROTOCOL_ERROR, PROTOCOL_ERROR, PROTOCOL_ERROR);
+    assertThat(heardBy(client, HEADERS)).isEmpty();
   }
 
   @Test

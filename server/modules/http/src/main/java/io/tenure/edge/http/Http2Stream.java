@@ -48,6 +48,13 @@ final class Http2Stream {
     this.wantsBody = !HttpMethod.HEAD.asciiName().contentEquals(head.method());
   }
 
+  /** A tunnel needs no scheme or path, but no route serves one. */
+  static void requireTarget(Http2Headers head, int id) throws Http2Exception {
+    if (head.method() == null || head.scheme() == null || head.path() == null) {
+      throw streamError(id, PROTOCOL_ERROR, "the method, scheme or path is missing");
+    }
+  }
+
   /** How long the head says that its body is, or a negative number. */
   static long declaredBytesIn(Http2Headers head, int id) throws Http2Exception {
     try {

@@ -119,6 +119,7 @@ final class Http2Streams {
   }
 
   void begin(int id, Http2Headers head, boolean isLast) throws Http2Exception {
+    Http2Stream.requireTarget(head, id);
     long declaredBytes = Http2Stream.declaredBytesIn(head, id);
     var stream = new Http2Stream(id, head, declaredBytes, this, takeChannel());
     open.put(id, stream);

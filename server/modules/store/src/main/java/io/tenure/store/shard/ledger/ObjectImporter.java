@@ -104,7 +104,23 @@ public final class ObjectImporter {
 
   public void add(ExportPage page) {
     keys.adoptClock(Records.parse(KeyClock.parser(), page.getKeyClock()));
-    page.getPiecesList().forEach(this::add);
+    page.getPiecesList().forEach(piece -> add(withoutSparedMarks(piece)));
+  }
+
+  /**
+   * A shard that has handed a result on to a jurisdiction keeps a mark in its place. The result
+   * counts, whichever of the two comes first.
+   */
+  private ObjectPiece withoutSparedMarks(ObjectPiece piece) {
+    List<ObjectPiece.Row> rows = piece.getRowsList().stream().filter(it -> !isSpared(it)).toList();
+    return piece.toBuilder().clearRows().addAllRows(rows).build();
+  }
+
+  private boolean isSpared(ObjectPiece.Row row) {
+    byte[] key = row.getKey().toByteArray();
+    return RowKey.of(key) instanceof RowKey.KeyResultRow
+        && PurgeRules.isWithdrawn(row.getValue())
+        && table.get(key) != null;
   }
 
   public void add(ObjectPiece piece) {

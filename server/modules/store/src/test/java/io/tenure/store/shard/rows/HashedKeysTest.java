@@ -28,6 +28,7 @@ import io.tenure.wire.MoveCommand;
 import io.tenure.wire.MovePiece;
 import io.tenure.wire.MoveVerdict;
 import io.tenure.wire.ObjectPiece;
+import io.tenure.wire.PurgeCommand;
 import io.tenure.wire.ReadSnapshot;
 import io.tenure.wire.Status;
 import java.io.IOException;
@@ -38,6 +39,8 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opaque keys in both formats: each is answered within its window, and refused for good after. */
 class HashedKeysTest {
@@ -80,6 +83,29 @@ class HashedKeysTest {
 
     target.assertRefuses(earlier);
     target.assertAnswers(later);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBackupIsTakenWhileResultsAreHandedOn_noMarkReplacesOne(boolean isOutsideFirst) {
+    String erased = new UUID(START_MILLIS << 16 | 0x7001, Long.MIN_VALUE).toString();
+    String handedOn = new UUID(START_MILLIS << 16 | 0x7002, Long.MIN_VALUE).toString();
+    var inside = new Home(new MemoryTable(), START_MILLIS);
+    inside.record(Formats.SIXTH, handedOn, Status.OK);
+    PurgeCommand.Builder purge = PurgeCommand.newBuilder();
+    for (String key : List.of(erased, handedOn)) {
+      home.record(Formats.SIXTH, key, Status.OK);
+      purge.addWithdrawn(ByteString.copyFrom(Rows.keyResult(START_MILLIS, OBJECT, key)));
+    }
+    home.ledger.purges.apply(purge.build());
+    home.commit();
+    var restored = new Home(new MemoryTable(), START_MILLIS);
+
+    (isOutsideFirst ? List.of(home, inside) : List.of(inside, home))
+        .forEach(source -> source.restoreInto(restored));
+
+    restored.assertAnswers(List.of(handedOn));
+    restored.assertRefuses(List.of(erased));
   }
 
   @Test
