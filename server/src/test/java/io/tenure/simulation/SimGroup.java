@@ -6,6 +6,7 @@ import io.tenure.group.Machine;
 import io.tenure.kv.MemoryTable;
 import io.tenure.kv.Snapshot;
 import io.tenure.wire.Address;
+import io.tenure.wire.Receiver;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -52,6 +53,9 @@ final class SimGroup {
 
   /** How long the disks take to save an entry. */
   long syncNanos;
+
+  /** How long each message waits for a replica's machine. */
+  private long messageWaitNanos;
 
   /** Every read aside takes at least so long. */
   long leastReadMillis;
@@ -126,6 +130,19 @@ final class SimGroup {
     }
   }
 
+  /** Until a replica restarts, its machine gets each message so much later. */
+  void queueMessagesFor(long nanos) {
+    messageWaitNanos = nanos;
+    replicas.forEach(
+        (node, replica) -> {
+          Machine machine = replica.machine;
+          Receiver queue =
+              (from, message) -> node.loop().after(nanos, () -> machine.receive(from, message));
+          node.mailboxes.put(
+              Address.replica(node.id(), id).mailbox(), nanos == 0 ? machine : queue);
+        });
+  }
+
   /** Takes every replica back to this index of the log. They must all be dead. */
   void cutLogAfter(long index) {
     proposed.clear();
@@ -181,6 +198,11 @@ final class SimGroup {
       @Override
       public long lastArrivalNanos(long nowNanos) {
         return nowNanos - node.nanosSince(replica.proposedNanos);
+      }
+
+      @Override
+      public long messageWaitNanos() {
+        return messageWaitNanos;
       }
     };
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard whose disks take as long for a commit as a tenancy lasts, which is 1.5 s, or longer. */
@@ -115,6 +116,33 @@ class SlowCommitsTest {
     send(20_000, results);
 
     assertThat(results).map(Result::epoch).containsOnly(1L);
+  }
+
+  /**
+   * Every other host's answers would be as late, and moving would only add to the leader's work.
+   */
+  @ParameterizedTest
+  @CsvSource({"0, 1200", "500, 700", "300, 1400"})
+  void batchesQueueAtTheLeaderForSeconds_theObjectKeepsItsLease(int syncMillis, int queueMillis) {
+    world.runFor(5000);
+    List<Result> results = new ArrayList<>();
+    send(2000, results);
+
+    setSyncs(syncMillis);
+    for (int waitMillis = 100; waitMillis <= queueMillis; waitMillis += 100) {
+      setQueues(waitMillis);
+      send(100, results);
+    }
+    send(5000, results);
+    setSyncs(0);
+    setQueues(0);
+    send(20_000, results);
+
+    assertThat(results).map(Result::epoch).containsOnly(1L);
+  }
+
+  private void setQueues(int millis) {
+    bench.cluster.groups.forEach(group -> group.queueMessagesFor(MILLISECONDS.toNanos(millis)));
   }
 
   private void setSyncs(int millis) {

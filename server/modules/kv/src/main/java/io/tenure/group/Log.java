@@ -48,6 +48,11 @@ public interface Log {
    */
   default void nameStandIn(String node) {}
 
+  /** For how long the oldest message for this replica's machine has been waiting. */
+  default long messageWaitNanos() {
+    return 0;
+  }
+
   /** What the wall clocks of the other replicas show now, as far as a leader has heard. */
   default List<Long> peersWallMillis() {
     return List.of();

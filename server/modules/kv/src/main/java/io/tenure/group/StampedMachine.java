@@ -65,6 +65,11 @@ public final class StampedMachine implements Machine {
             parts.log().nameStandIn(node);
           }
 
+          @Override
+          public long messageWaitNanos() {
+            return parts.log().messageWaitNanos();
+          }
+
           private ShardEntry stamp() {
             int format = Math.max(loggedFormat, mappedFormat.getAsInt());
             return format == Formats.FIRST

@@ -69,6 +69,7 @@ public final class Engine implements AutoCloseable {
             new SecureRandom());
     LogMemory memory = context.shared().memory();
     this.proposals = new Proposals(pump::flushSoon, this::nanoTime, peerClocks, memory.proposed());
+    proposals.messageWaitNanos = context.runner()::messageWaitNanos;
     this.intake = new Intake(this, memory.received());
   }
 

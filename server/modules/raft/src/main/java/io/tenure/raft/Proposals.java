@@ -68,6 +68,7 @@ final class Proposals implements Log, AutoCloseable {
 
   volatile StandIn standIn = StandIn.NONE;
   volatile Runnable onStandIn = () -> {};
+  volatile LongSupplier messageWaitNanos = () -> 0;
 
   Proposals(Runnable onProposed, LongSupplier nanoTime, PeerClocks peerClocks, SharedRoom room) {
     this.onProposed = onProposed;
@@ -158,6 +159,11 @@ final class Proposals implements Log, AutoCloseable {
       standIn = new StandIn(node, nanoTime.getAsLong());
       onStandIn.run();
     }
+  }
+
+  @Override
+  public long messageWaitNanos() {
+    return messageWaitNanos.getAsLong();
   }
 
   boolean mayWaitForCompany() {

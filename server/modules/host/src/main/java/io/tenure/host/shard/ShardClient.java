@@ -1,5 +1,7 @@
 package io.tenure.host.shard;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.tenure.cluster.Crew;
 import io.tenure.cluster.Layout;
 import io.tenure.host.commit.SendTime;
@@ -381,6 +383,9 @@ public final class ShardClient implements DeploymentFence.ShardView {
           tenancy.applied(result);
           lateRenewals.answered(
               tenancy.renewedNanos(), -tenancy.lapsedNanos(), nanoTime(), fit.granted());
+          if (fit.isUsedUpAtLeader(MILLISECONDS.toNanos(result.getQueuedMillis()))) {
+            lateRenewals.excuse(nanoTime());
+          }
         } else if (result.getNumber() > next) {
           // The answers in between carried the outcomes of claims.
           suspectLoss();

@@ -50,6 +50,14 @@ final class TenancyFit {
         && (areAnswersLate || commitNanos > ClockRates.leastOwnNanos(granted.tenancyNanos()));
   }
 
+  /**
+   * Whether the leader's own queue and commit leave next to nothing of any host's tenancy, and a
+   * new one would be no longer. To give objects up would then only add to that queue.
+   */
+  boolean isUsedUpAtLeader(long queuedNanos) {
+    return queuedNanos + commitNanos > granted.tenancyNanos() * 2 / 3 && !isTooShort(true);
+  }
+
   /** Whether the shard has lengthened this tenancy, or would lengthen a new one. */
   boolean areCommitsSlow() {
     return Math.max(granted.tenancyNanos(), asked.stretchedFor(commitNanos).tenancyNanos())

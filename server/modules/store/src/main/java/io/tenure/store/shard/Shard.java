@@ -561,6 +561,7 @@ public final class Shard implements Machine {
             .setIndex(parts.table().appliedIndex())
             .setKeyClock(ledger.keys.clock())
             .setCommitMillis((int) NANOSECONDS.toMillis(batcher.commitNanos()))
+            .setQueuedMillis((int) NANOSECONDS.toMillis(parts.log().messageWaitNanos()))
             .setBeatNanos((int) batcher.beat().periodNanos())
             .setAllowedBytesPerSecond(archive == null ? 0 : archive.allowedBytesPerSecond())
             .setLeaderNanos(loop.nanoTime());
