@@ -625,7 +625,8 @@ public final class Shard implements Machine {
     long nowNanos = loop.nanoTime();
     if (nowNanos - lastTickNanos > STALL_NANOS) {
       // It was this replica that stood still, and the renewals may be waiting to be read.
-      expiry.startGrace(ledger.tenancies.alive(), nowNanos);
+      expiry.stoodStill(
+          ledger.tenancies.alive(), nowNanos - lastTickNanos - TICK.toNanos(), nowNanos);
     }
     lastTickNanos = nowNanos;
     reservations.dropExpired(nowNanos);

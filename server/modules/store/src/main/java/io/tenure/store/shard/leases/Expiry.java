@@ -41,6 +41,14 @@ public final class Expiry {
     long endProposedNanos;
     long heardNanos;
     long graceEndsNanos;
+
+    /** For how long this replica has stood still since it last heard the host. */
+    long deafNanos;
+
+    void heard(long nanos) {
+      heardNanos = nanos;
+      deafNanos = 0;
+    }
   }
 
   private final Map<Long, Count> counts = new HashMap<>();
@@ -65,7 +73,7 @@ public final class Expiry {
       count.renewedNanos = arrivedNanos;
       // A renewal that is applied only after an election is older than what was heard during it.
       if (arrivedNanos - count.heardNanos > 0) {
-        count.heardNanos = arrivedNanos;
+        count.heard(arrivedNanos);
       }
     }
     if (counts.size() > alive.size()) {
@@ -77,7 +85,7 @@ public final class Expiry {
   public void heardFrom(String host, Collection<TenancyRecord> alive, long nowNanos) {
     alive.stream()
         .filter(tenancy -> tenancy.getHost().equals(host))
-        .forEach(tenancy -> counts.get(tenancy.getId()).heardNanos = nowNanos);
+        .forEach(tenancy -> counts.get(tenancy.getId()).heard(nowNanos));
   }
 
   /** Time for each host that has been heard lately to find this leader, and renew. */
@@ -89,7 +97,25 @@ public final class Expiry {
         nowNanos);
   }
 
-  public void startGrace(Collection<TenancyRecord> tenancies, long nowNanos) {
+  /**
+   * This replica has not run for so long, and renewals may be waiting to be read. A host gets no
+   * further grace once the replica has listened for a whole tenancy in vain, or else pauses that
+   * repeat would keep a dead host's objects for ever.
+   */
+  public void stoodStill(Collection<TenancyRecord> alive, long stillNanos, long nowNanos) {
+    List<TenancyRecord> mayLive = new ArrayList<>();
+    for (TenancyRecord tenancy : alive) {
+      Count count = counts.get(tenancy.getId());
+      long silentNanos = nowNanos - count.heardNanos;
+      count.deafNanos = Math.min(silentNanos, count.deafNanos + stillNanos);
+      if (silentNanos - count.deafNanos < timeoutsOf(tenancy).tenancyNanos()) {
+        mayLive.add(tenancy);
+      }
+    }
+    startGrace(mayLive, nowNanos);
+  }
+
+  void startGrace(Collection<TenancyRecord> tenancies, long nowNanos) {
     for (TenancyRecord tenancy : tenancies) {
       Count count = counts.get(tenancy.getId());
       long nanos = graceNanosOf(tenancy);
