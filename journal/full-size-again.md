@@ -79,8 +79,8 @@ Every run lost over 1% of its cores to the hypervisor, so by our rule none says 
 
 Question 6 was not run either. Question 2 has only bounds: without their time in the clients' queue, half of the region's objects were back after 5.8 s in place of 10.7, and under `a618a64b` after 5.6 in place of 11.3. For the host, the queue was under half a second of the median.
 
-For question 7, **one witness saw the 10 s broken** in run 4, in 5 of its 55 checks. From the moment at which c froze, one object of c took no write for 13.4 s through c's sites, 11.1 s through e's and 10.9 s through d's. The other promises that it tested held, and the other witness saw no breach.
-Its sites were on the full machines, but so were they in run 2, where the promise held. We have not found the cause.
+For question 7, **one witness saw the 10 s broken** in run 4, in 5 of its 55 checks. One object of c took no write for 13.4 s through c's sites, 11.1 s through e's and 10.9 s through d's. The other promises that it tested held, and the other witness saw no breach.
+Its sites were on the full machines, but so were they in run 2, where the promise held. [The cause was found later](bugs/heirs-give-up-at-a-slow-leader.md).
 
 ### Why the sites' machines were full
 
@@ -105,7 +105,23 @@ Our wrong guess was that the smallest cluster that had carried the load once wou
 - **That did not bring the objects back sooner.** After 10 s, 181,000 of the region's 397,000 were back, against 163,000. After 20 s it was 295,000 against 330,000. The busiest host was 88 to 95% busy, and hosts still made 28,000 to 77,000 claims a second.
 - **The host's objects came back more slowly than under `a618a64b`.** After 8 s, 54,000 of 137,000 were back, against 108,000. From the seventh second to the fourteenth, a traced call waited 0.8 to 1.8 s before its turn, on average.
   Hosts refused up to 11,900 calls a second, and made only 7,000 to 11,000 claims a second from the sixth to the tenth. Under `a618a64b` they refused none, and made 17,000 to 22,000. Fewer requests failed, though: 46,000 against 123,000.
-  This may be a regression for heirs that are short of cores. It is one run of each, and needs a test of its own.
+  This may be a regression for heirs that are short of cores. It is one run of each, and [a test of its own](#the-frozen-host-again) showed none.
 - In both versions, the frozen host's shard was led from region a until the thaw, while its heirs were in b.
 
 Storing the objects under `a618a64b` took 615 s. One store had a third of its time stolen, and served 83% of the late calls. After a restart of all 345 nodes, `a618a64b` was ready in 50 s, and `adae9137` in 47, at format 6.
+
+## The frozen host again
+
+The nodes' own records put the difference at the shard's new leader, a-hs-2, and not at the heirs. In both runs its eight table readers were nearly always running or waiting for a core, and took about 1.7 cores.
+For that they let the heirs start about 20,000 objects a second under `a618a64b`, and 11,000 under `adae9137`. The later run met 8.2 GiB on that disk, and the earlier 5.5. The code that reads a lease and its rows is the same in both.
+The heirs' serving threads took about 2.4 cores in both runs. Their refusals began four seconds after their claims had, which fits `ClaimQueue`'s rule for a line that is 3 s old.
+So the larger tables are the likely cause, though no run has both versions on the same ones.
+
+`checks/defects/failover/frozen-host-has-a-busy-heir.js` freezes a host and its store with 20,000 objects, on five cores. The versions took turns, and no call was refused.
+
+| The heir's core is shared with | Half are back, s: `a618a64b` | This release | The last: `a618a64b` | This release |
+|---|--:|--:|--:|--:|
+| one busy process | 2.7; 3.2; 3.6 | 3.7; 3.4; 3.4 | 3.5; 4.1; 5.4 | 4.8; 4.1; 5.2 |
+| three | 4.2; 5.0 | 3.7; 4.6 | 6.7; 9.1 | 5.2; **10.2** |
+
+The versions differ by less than their runs do. With a quarter of a core, the heir is at the limit of 10 s in both. These tables fit in memory, so the script says nothing about slow reads.
