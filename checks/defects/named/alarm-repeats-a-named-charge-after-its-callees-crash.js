@@ -1,6 +1,6 @@
 // Happens: an alarm calls an order independently("pay"), which calls a card independently("charge"). The order's host crashes after the charge, and the order's next run is rejected before it gets that far. The alarm takes new keys, and the card is charged twice.
 // Should: a named call applies once, whatever attempts throw (messages.md, promises 59 and 148). (With --control no host crashes.)
-const path = require('path'), { check, defect, control, Cluster, jar, write, read, must, sleep, until, say, THREE_NODES } = require('../lib');
+const path = require('path'), { check, defect, control, Cluster, jar, write, read, must, until, say, THREE_NODES } = require('../lib');
 check(async () => {
   const { a, c } = await Cluster.start(THREE_NODES, { heap: '512m', flags: ['--warm-up=false', '--partitions', '1'], apps: [await jar(path.join(__dirname, 'types/Billing.java'))] });
   await must(write(c, 'order/ann/touch'));

@@ -1,7 +1,7 @@
 // `erase --from` a list, run while `jurisdiction add` is bringing those objects in, jams both: the purge waits for the objects' moves, and the moves for the purge.
 // Both commands should end within seconds of each other's work, as they do when run one after the other.
 const fs = require('fs');
-const { check, defect, control, tmp, say, sleep, until, request, Cluster, THREE_NODES } = require('../lib');
+const { check, defect, control, tmp, say, until, Cluster, THREE_NODES } = require('../lib');
 const { command, urlOf } = require('../lib/backups');
 
 const OBJECTS = 6000, EVERY = 3, PATIENCE_S = Number(process.env.PATIENCE_S ?? 240);
