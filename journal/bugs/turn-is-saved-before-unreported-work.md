@@ -4,7 +4,7 @@
 
 **Cause.** A turn waits for Node's loop to empty only if an async hook has seen work start. The engine's compiler and a write to an existing stream of zlib create no resource. An earlier fix had covered only the callbacks of async timers.
 
-**Fix.** `unreported-work.ts` counts those two kinds of work, and the special case for callbacks is gone. Any timer of a module is now set aside while a turn waits, where only `setInterval` was.
+**Fix.** `unreported-work.ts` counts those two kinds of work, and the special case for callbacks is gone. Any timer of a module is now set aside while a turn waits, where only the global `setInterval` was. A second tester showed two gaps in that: timers of `node:timers` went unnoticed while the modules loaded, and a callback that awaited a lock hung because they were set aside too late. Both are mended, and are in the same test.
 
 Waiting for an empty loop in every turn would need no list. It was not tried, since Node then also waits for the optimiser's threads.
 

@@ -28,6 +28,16 @@ test.each(["compileInATimer", "hashInATimerBesideALoop"] as const)(
   },
 );
 
+test("a timer's turn awaits a lock of an earlier one, and goes on when that is free", async () => {
+  const hasher = tenure.object<Hasher>("hasher", "x");
+  await hasher.call("hashAndTakeALockInATimer");
+  await hasher.call("hashAndTakeALockInATimer");
+
+  await tenure.advance(1000);
+
+  expect(await hasher.call("halvesAfterATick")).toBe(2);
+});
+
 test.each(["gzip", "wasm"] as const)("a turn lasts until its %s is done", async (work) => {
   const packer = tenure.object<Packer>("packer", work);
   await packer.call("open");

@@ -1,30 +1,30 @@
 // A timer that a module has set, or what an ended turn has left behind, could keep Node's loop going
 // for good. The running turn could then not tell that its own work is done.
 
+import { createHook } from "node:async_hooks";
+
 const FEWEST_BEFORE_PRUNING = 64;
 
 let timers: (NodeJS.Timeout & { _destroyed?: boolean })[] = [];
 let mostBeforePruning = FEWEST_BEFORE_PRUNING;
-let isLoading = true;
 let setAside: NodeJS.Timeout[] | undefined;
+
+const loading = createHook({
+  init(_id, kind, _trigger, resource) {
+    if (kind === "Timeout") {
+      note(resource as NodeJS.Timeout);
+    }
+  },
+});
 
 /** Has to precede the project's modules. */
 export function noteTimersOfLoading(): void {
-  for (const name of ["setTimeout", "setInterval"] as const) {
-    const apply = (set: () => NodeJS.Timeout, self: unknown, args: unknown[]) => {
-      const timer = Reflect.apply(set, self, args) as NodeJS.Timeout;
-      if (isLoading) {
-        note(timer);
-      }
-      return timer;
-    };
-    Reflect.set(globalThis, name, new Proxy(globalThis[name] as () => NodeJS.Timeout, { apply }));
-  }
+  loading.enable();
 }
 
 /** Call this once the modules have loaded. */
 export function endLoading(): void {
-  isLoading = false;
+  loading.disable();
 }
 
 /** The timer may still be under construction. */

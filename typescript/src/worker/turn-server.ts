@@ -224,13 +224,13 @@ function closeOnceIdle(run: Run): void {
     close(run);
     return;
   }
-  const pause = leftovers.isLoopOtherwiseIdle() ? undefined : timers.callbackPaused();
-  if (pause) {
-    void pause.then(() => succeed(run));
-  } else {
-    moduleTimers.setAllAside();
-    run.hasReturned = leftovers.isLoopOtherwiseIdle();
-    if (!run.hasReturned) {
+  moduleTimers.setAllAside();
+  run.hasReturned = leftovers.isLoopOtherwiseIdle();
+  if (!run.hasReturned) {
+    const pause = timers.callbackPaused();
+    if (pause) {
+      void pause.then(() => succeed(run));
+    } else {
       close(run);
     }
   }

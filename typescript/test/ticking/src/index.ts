@@ -1,9 +1,12 @@
+import * as nodeTimers from "node:timers";
 import { createGzip } from "node:zlib";
 import { DurableObject, keepsInstance, readOnly, Rejected } from "tenure-objects";
 
 // As packages do that tidy their caches. It keeps Node's loop going for good.
 const awaitingTick: (() => void)[] = [];
 setInterval(() => awaitingTick.splice(0).forEach((resolve) => resolve()), 2);
+
+nodeTimers.setInterval(() => {}, 60_000);
 
 (function tidyAgain() {
   setTimeout(tidyAgain, 3);
@@ -41,6 +44,18 @@ export class Hasher extends DurableObject {
       }
     });
     setTimeout(() => this.leaveAHash(), 10);
+  }
+
+  #lock: Promise<unknown> = Promise.resolve();
+
+  hashAndTakeALockInATimer() {
+    setTimeout(async () => {
+      await crypto.subtle.digest("SHA-512", new Uint8Array(1));
+      await (this.#lock = this.#lock.then(async () => {
+        this.#halves.update((n) => n + 1);
+        await new Promise((resolve) => setTimeout(resolve, 300));
+      }));
+    }, 10);
   }
 
   @readOnly
