@@ -7,6 +7,7 @@ import io.tenure.host.reply.Replies;
 import io.tenure.host.turn.Turn;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.CallJournal;
+import io.tenure.wire.CallProgress;
 import io.tenure.wire.Formats;
 import io.tenure.wire.ListedStep;
 import io.tenure.wire.Methods;
@@ -48,6 +49,10 @@ final class CallOuts {
       request.setCalls(CallingTurn.begun(activation, request, turn.callJournal()));
     }
     CallingTurn calls = request.calls();
+    if (!calls.tryToWait()) {
+      turnAway(request);
+      return;
+    }
     Outcome refusal = calls.admitWanted();
     if (refusal != null) {
       FailureLog.turnEnded(request.call, refusal);
@@ -78,12 +83,21 @@ final class CallOuts {
     calls.callOut(() -> resumeAfterCalls(calls, () -> {}));
   }
 
+  /** The turn has no outcome, like one that has found no thread. */
+  private static void turnAway(Request request) {
+    request.abandonAttempt();
+    request.giveUp(
+        Replies.error(Status.OVERLOADED, "its host has too many turns that wait for calls"));
+  }
+
   private void resumeAfterCalls(CallingTurn calls, Runnable unlessAborted) {
     runner.phase = TurnRunner.Phase.READY;
     if (calls.refusal() != null) {
       runner.commit(live.newTurn(), calls.refusal());
     } else if (calls.isAborted()) {
       interrupt();
+    } else if (calls.lacksRoom()) {
+      turnAway(waiting.first());
     } else {
       unlessAborted.run();
     }
@@ -108,6 +122,10 @@ final class CallOuts {
           Replies.aborted()
               .setProgress(CallingTurn.progressOf(request, null, request.calls().journal())),
           null);
+    } else if (request.calls().wantsNamedCall()) {
+      request.abandonAttempt();
+      var progress = CallProgress.newBuilder().setWantsNamedCall(true);
+      runner.finish(live.newTurn(), null, Replies.aborted().setProgress(progress), null);
     } else {
       request.abandonAttempt();
     }
