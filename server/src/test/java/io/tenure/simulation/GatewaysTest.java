@@ -1,6 +1,7 @@
 package io.tenure.simulation;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -245,6 +246,35 @@ class GatewaysTest {
     assertThat(gatewaysOfOneWrite(site, "tape/x")).isNotEmpty().doesNotContain(gateway.id());
     assertThat(socket.position).isOne();
     assertThat(sentIf(it -> it.message() instanceof Carried)).noneMatch(it -> isFrom(gateway, it));
+  }
+
+  @Test
+  void theGatewayIsLateAndARoomAlwaysHasOpenCalls_itLeavesToo_andItsCallsApplyOnceInOrder() {
+    SimSocket socket = join("tape/x");
+    List<Code> codes = new ArrayList<>();
+    for (int i = 0; i < 1500; i++) {
+      String method = i % 3 == 0 ? "read" : "append";
+      world.after(
+          MILLISECONDS.toNanos(10L * i),
+          () -> {
+            ByteString arguments = method.equals("append") ? nextMark() : ByteString.EMPTY;
+            socket.seat.call(method, arguments, "", result -> codes.add(result.code()));
+          });
+    }
+
+    IntStream.range(0, 50).forEach(_ -> stallGatewayInEachFifthOfASecond(100));
+    sent.clear();
+    IntStream.range(0, 30).forEach(_ -> stallGatewayInEachFifthOfASecond(100));
+
+    assertThat(sentIf(it -> isFrom(site, it) && it.message() instanceof Carried))
+        .filteredOn(
+            it -> messagesIn((Carried) it.message()).stream().anyMatch(Call.class::isInstance))
+        .map(it -> it.to().node())
+        .isNotEmpty()
+        .doesNotContain(gateway.id());
+    assertThat(codes).hasSize(1500).containsOnly(Code.OK);
+    assertThat(socket.marks.values())
+        .containsExactlyElementsOf(LongStream.rangeClosed(1, 1000).boxed().toList());
   }
 
   @Test

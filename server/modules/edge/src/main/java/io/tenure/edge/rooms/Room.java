@@ -441,9 +441,9 @@ public final class Room implements Subscription.Listener {
   }
 
   @Override
-  public boolean mayMove() {
+  public boolean mayMove(boolean isWayLate) {
     return !asking
-        && calls.isEmpty()
+        && (isWayLate || calls.isEmpty())
         && !hasSentToSockets
         && lastMessageNumber == 0
         && (raw == null || raw.hasEnded());

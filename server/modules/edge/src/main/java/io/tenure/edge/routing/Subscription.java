@@ -15,8 +15,12 @@ public final class Subscription {
     /** Nothing more will be heard. If the route is to blame, its hint should go. */
     void lost(boolean blameRoute);
 
-    /** Whether no socket would notice if it were lost now, and begun again. */
-    boolean mayMove();
+    /**
+     * Whether no socket would notice if it were lost now, and begun again.
+     *
+     * @param isWayLate open calls may then be sent again, which costs them less than staying
+     */
+    boolean mayMove(boolean isWayLate);
   }
 
   final Peer peer;
