@@ -8,6 +8,8 @@
 
 **The fix.** A room now leaves a late gateway with its calls open, and sends them again in order and under their keys, as it does when a gateway is lost. A room that only returns to a better way still waits for a quiet moment.
 
+That also holds for a second choice that turns late, which a run on real processes showed.
+
 **The cost.** Those calls wait once for the new subscription.
 
 **What is open.** Raw sockets and messages to particular sockets still pin a room. A new subscription would close the first, and tell the others that they may have missed a message. So the script still exits with 1, for its greeting room.

@@ -1,7 +1,7 @@
 // A host crashes while its shard's leading store pauses for 0.6 s again and again. Each pause renews the dead host's grace, so its objects stay down for as long as that goes on.
 // They should take writes within 10 s, since all three replicas and two hosts reach each other, and the shard commits all the time.
 // With --control the pauses last 0.3 s, and take the same part of the time. OFF and ON (in ms) vary them.
-const { check, defect, control, sleep, say, STORES_APART } = require('../lib');
+const { check, defect, control, sleep, STORES_APART } = require('../lib');
 const { RTT, Line, startCluster, Writers, observe, names } = require('../lib/outage');
 
 const OFF = Number(process.env.OFF ?? 600) / (control ? 2 : 1), ON = Number(process.env.ON ?? 800) / (control ? 2 : 1);

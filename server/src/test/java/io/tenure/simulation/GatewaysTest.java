@@ -33,6 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Site s is 10 ms from region a. Site t is nearest to c, which is out of its way to b. */
 class GatewaysTest {
@@ -248,11 +249,16 @@ class GatewaysTest {
     assertThat(sentIf(it -> it.message() instanceof Carried)).noneMatch(it -> isFrom(gateway, it));
   }
 
-  @Test
-  void theGatewayIsLateAndARoomAlwaysHasOpenCalls_itLeavesToo_andItsCallsApplyOnceInOrder() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theGatewayIsLateAndARoomAlwaysHasOpenCalls_itLeavesToo_andItsCallsApplyOnceInOrder(
+      boolean isSecondChoice) {
     SimSocket socket = join("tape/x");
+    IntStream.range(0, isSecondChoice ? 75 : 0).forEach(_ -> stallGatewayInEachFifthOfASecond(100));
+    SimNode late = network.nodes.get(gatewaysOfOneWrite(site, "tape/other").getFirst());
+    marks = 0;
     List<Code> codes = new ArrayList<>();
-    for (int i = 0; i < 1500; i++) {
+    for (int i = 0; i < 3000; i++) {
       String method = i % 3 == 0 ? "read" : "append";
       world.after(
           MILLISECONDS.toNanos(10L * i),
@@ -262,19 +268,19 @@ class GatewaysTest {
           });
     }
 
-    IntStream.range(0, 50).forEach(_ -> stallGatewayInEachFifthOfASecond(100));
+    IntStream.range(0, 100).forEach(_ -> stallInEachFifthOfASecond(late, 100));
     sent.clear();
-    IntStream.range(0, 30).forEach(_ -> stallGatewayInEachFifthOfASecond(100));
+    IntStream.range(0, 60).forEach(_ -> stallInEachFifthOfASecond(late, 100));
 
     assertThat(sentIf(it -> isFrom(site, it) && it.message() instanceof Carried))
         .filteredOn(
             it -> messagesIn((Carried) it.message()).stream().anyMatch(Call.class::isInstance))
         .map(it -> it.to().node())
         .isNotEmpty()
-        .doesNotContain(gateway.id());
-    assertThat(codes).hasSize(1500).containsOnly(Code.OK);
+        .doesNotContain(late.id());
+    assertThat(codes).hasSize(3000).containsOnly(Code.OK);
     assertThat(socket.marks.values())
-        .containsExactlyElementsOf(LongStream.rangeClosed(1, 1000).boxed().toList());
+        .containsExactlyElementsOf(LongStream.rangeClosed(1, 2000).boxed().toList());
   }
 
   @Test

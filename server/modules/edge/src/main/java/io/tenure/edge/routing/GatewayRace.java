@@ -32,6 +32,9 @@ final class GatewayRace {
   /** Null unless the first gateway has lost. */
   private Way avoided;
 
+  /** Null until a gateway has been late. */
+  private Way leftLast;
+
   private long avoidedUntilNanos;
 
   /** It is 0 unless the gateway in use has lost the last look. */
@@ -45,6 +48,11 @@ final class GatewayRace {
 
   boolean avoids(Way way) {
     return way.equals(avoided);
+  }
+
+  /** Whether this is the one that was left last, be it the first choice or the second. */
+  boolean wasLate(Way way) {
+    return way.equals(leftLast);
   }
 
   /** Takes the usable gateways of the nearest region, in the order of the map's choice. */
@@ -76,6 +84,7 @@ final class GatewayRace {
       looksToLeave = 1 + context.random().nextInt(MOST_LOOKS_TO_LEAVE);
     } else if (--looksToLeave == 0) {
       left.increment();
+      leftLast = avoided == null ? first : second;
       setAvoided(avoided == null ? first : null, nowNanos);
     }
   }

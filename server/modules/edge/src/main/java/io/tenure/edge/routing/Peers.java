@@ -180,7 +180,7 @@ final class Peers {
   private int moveRooms(Peer from, int most) {
     List<Subscription> moving =
         from.subscriptions.values().stream()
-            .filter(subscription -> subscription.listener.mayMove(ways.isAvoided(from.way)))
+            .filter(subscription -> subscription.listener.mayMove(ways.wasLate(from.way)))
             .limit(most)
             .toList();
     moved.increment(moving.size());

@@ -58,6 +58,10 @@ final class Ways {
     return race.avoids(way);
   }
 
+  boolean wasLate(Way way) {
+    return race.wasLate(way);
+  }
+
   private Way firstUsableIn(String region) {
     Way last = direct;
     for (Way way : candidates.getOrDefault(region, List.of())) {
