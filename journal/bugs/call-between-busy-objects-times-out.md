@@ -17,6 +17,17 @@ This is read from traces of the calls and replies. An object serves one transact
 
 Neither is a deadlock. Dating a turn by its request's arrival, and not by its first call, made it worse: 6 of 120 calm seeds broke the rule in place of 1. Clients' requests are served in the order of their arrival, so another order would give the time-out to another request. Shorter locks would help, but that is work on speed.
 
+Six more traces showed the same: eight to eleven transfers arrive at once at five accounts, and each takes one to five seconds. These were tried on the first 400 calm seeds, of which 3 broke a rule before:
+
+| Change | Seeds that broke a rule |
+|---|---|
+| A turn [does not start over](turn-that-starts-over-never-fits.md) for a callee's independent call. This is kept | 4 |
+| The first, and a turn that has queued for over 4 s counts as older by the excess | 2 |
+| The first, and an older call waits 0.6 s before it aborts a lock's holder | 3 |
+| The first, and it waits as long before it aborts a turn that waits for a call | 76 |
+
+The first three do not differ from chance. The last suggests trying the opposite: a turn that holds nothing but its own object, and has long waited for its first call, could let younger calls pass.
+
 ## Tests
 
 `BankStormTest.withoutAnyFault_noCallTimesOut_expectedToFail` plays calm seeds until one breaks the rule, and demands every other check of each. It used to name one seed and its transfers.

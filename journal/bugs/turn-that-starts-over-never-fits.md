@@ -14,14 +14,16 @@ A client's retry and a message's next delivery knew nothing of that. So each of 
 
 ## Fix
 
-A host's loop remembers the unfinished turns that have started over for this reason, by their object and key (`RestartedTurns`). Their retries save the notice before their first call.
-The retry thus does at once what it would have done after the abort, so no message or stored row has changed. The saved notice could not serve as the sign, because a message has none.
+At first a host remembered the turns that had started over, so that their retries saved the notice at once. The first request still failed, as did the first on each new host.
+
+Now a root passes its keys on with every call, and saves the notice when a callee announces its independent call. The callee waited for the root's answer already, and that answer passes the output gate. So the turn runs once. `notices.pml` models this, and the memory of restarted turns is gone.
+
+An alarm still starts over, since it gets its key with the notice. So does every turn until the cluster has the sixth format, because an older host may derive other keys.
 
 ## Cost
 
-The first request still fails, as does the first on each new host. A loop remembers 1,024 such turns. A request without a key has no retry, and such a turn still never fits.
-The root could instead always pass its keys on, and save the notice when a callee announces its call. That would spare the second run altogether. It changes the protocol and has no model yet, so it is only [a patch](../patches/notice-at-the-announcement.patch), which has run nothing but the bank storm.
+Each call in a transaction carries the root's keys.
 
 ## Tests
 
-`LateIndependentCallTest` fails for a client and for a message without the fix. With the fix applied to a24f3ed5, `t51` succeeds.
+`LateIndependentCallTest` demands that a client's first request succeeds.

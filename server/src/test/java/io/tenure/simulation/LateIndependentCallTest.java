@@ -8,6 +8,8 @@ import io.tenure.api.DurableObject;
 import io.tenure.api.ObjectRef;
 import io.tenure.api.ReadOnly;
 import io.tenure.edge.Code;
+import io.tenure.wire.Call;
+import io.tenure.wire.Methods;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -15,8 +17,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A turn's calls take about six of their ten seconds, and then a callee calls independently. The
- * turn has to start over for that, which does not fit. Nothing else runs, and nothing fails.
+ * A turn's calls take about six of their ten seconds, and then a callee calls independently. A
+ * second run would not fit. Nothing else runs, and nothing fails.
  */
 class LateIndependentCallTest {
   public static final class Shop extends DurableObject {
@@ -72,10 +74,27 @@ class LateIndependentCallTest {
   }
 
   @Test
-  void aClientRetries_theTurnIsDoneOnce() {
-    assertThat(bench.await("shop/x", "order", Map.of(), "k").code().isRetryable()).isTrue();
+  void aClientAsks_itsFirstRequestSucceeds_andARepeatAddsNothing() {
+    assertThat(bench.await("shop/x", "order", Map.of(), "k").code()).isEqualTo(Code.OK);
     bench.world.runFor(1000);
 
+    assertThat(bench.await("shop/x", "order", Map.of(), "k").code()).isEqualTo(Code.OK);
+    assertThat(countOf("x")).isOne();
+    assertThat(countOf("card")).isOne();
+  }
+
+  @Test
+  void theHostsAreLostAfterTheCalleesCall_theRootHasItsNotice_andTheRetryAddsNoCharge() {
+    bench.cluster.network.loses =
+        it -> it instanceof Call call && call.getMethod().equals(Methods.PREPARE);
+    bench.send("shop/x", "order", Map.of(), "k", _ -> {});
+    bench.world.runFor(8500);
+    assertThat(countOf("card")).isOne();
+    bench.restartHosts();
+    bench.world.runFor(20_000);
+    bench.cluster.network.loses = _ -> false;
+
+    assertThat(bench.await("shop/x", "add", Map.of(), "k").code()).isEqualTo(Code.KEY_REUSED);
     assertThat(bench.await("shop/x", "order", Map.of(), "k").code()).isEqualTo(Code.OK);
     assertThat(countOf("x")).isOne();
     assertThat(countOf("card")).isOne();

@@ -8,7 +8,6 @@ import io.tenure.host.calls.legacy.PlainCalls;
 import io.tenure.host.turn.CallingTurns;
 import io.tenure.host.turn.Messaging;
 import io.tenure.host.turn.OutboxRows;
-import io.tenure.host.turn.RestartedTurns;
 import io.tenure.host.turn.Turn;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
@@ -137,7 +136,6 @@ public final class CallingTurn {
   private boolean hasSavedNotice;
   private boolean hasMistakenAWrite;
   private boolean callsIndependently;
-  private boolean calleeWantsKeys;
   private boolean hasAppliedPlainCall;
   private boolean hasTimeFromCallee;
 
@@ -354,10 +352,6 @@ public final class CallingTurn {
         request.earlierAttempt().getMayHaveChangedOthers() || hasAppliedPlainCall);
     if (isRoot()) {
       admission.open(transaction);
-      RestartedTurns restarted = messaging.restartedTurns;
-      if (!restarted.isEmpty() && restarted.contains(activation.object(), retryKey())) {
-        noteThatCalleeWantsKeys();
-      }
     }
     long nowNanos = context.nanoTime();
     long leftNanos = Math.min(request.leftNanos(nowNanos), LONGEST_WAIT_NANOS);
@@ -366,16 +360,6 @@ public final class CallingTurn {
     long marginNanos =
         Math.min(leftNanos / 10, REPLY_NANOS) >> Math.min(origin.getWaitingCount(), Integer.SIZE);
     deadlineNanos = nowNanos + leftNanos - (origin.hasAge() ? marginNanos : 0);
-  }
-
-  private void noteThatCalleeWantsKeys() {
-    calleeWantsKeys = true;
-    callsIndependently = true;
-  }
-
-  /** Another sender of a guessable key has this one only once the first has saved its notice. */
-  private String retryKey() {
-    return request.independentKeys().getKey();
   }
 
   /** How the turn ends if its transaction has outgrown a limit. */
@@ -436,16 +420,16 @@ public final class CallingTurn {
             alarm.keyIn(turn, spareKey);
           }
         });
-    if (calleeWantsKeys) {
-      messaging.restartedTurns.add(activation.object(), retryKey());
-    }
   }
 
   /**
    * Makes the wanted call. The task runs when the turn can go on, unless the attempt is abandoned.
+   *
+   * @param mayNoticeLater whether a root can save its notice when a callee announces its call. If
+   *     not, that callee gets no keys, and has the turn start over
    */
-  public void callOut(Runnable resume) {
-    if (hasSavedNotice) {
+  public void callOut(boolean mayNoticeLater, Runnable resume) {
+    if (hasSavedNotice || (isRoot() && mayNoticeLater)) {
       transaction.setRootKeys(independentKeys());
     }
     if (request.hasRandomId()) {
@@ -580,6 +564,10 @@ public final class CallingTurn {
     boolean waits = call != null && callNumber.equals(question.getStep());
     if (waits && question.hasAnnounced()) {
       announced.announce(question.getAnnounced());
+      callsIndependently |= isRoot();
+      if (takeNeedForNotice()) {
+        saveNotice();
+      }
     }
     return waits && (!isRoot() || !question.hasAnnounced() || admits(question.getAnnounced()));
   }
@@ -640,9 +628,7 @@ public final class CallingTurn {
     if (!transaction.getProgress().getRefusal().isEmpty()) {
       refusal = refuse(transaction.getProgress().getRefusal());
     } else if (reply.getStatus() == Status.ABORTED) {
-      if (transaction.getProgress().getWantsRootKeys()) {
-        noteThatCalleeWantsKeys();
-      }
+      callsIndependently |= transaction.getProgress().getWantsRootKeys();
       isAborted = true;
     } else if (reply.getStatus() == Status.NOT_READ_ONLY
         && journal.wanted().isIndependent()
@@ -811,9 +797,6 @@ public final class CallingTurn {
     if (hasPreparedCallees()) {
       activation.decisions().announce(decision);
       messaging.transactions.increment();
-    }
-    if (calleeWantsKeys && outcome instanceof Outcome.Returned) {
-      messaging.restartedTurns.remove(activation.object(), retryKey());
     }
     CallProgress progress = transaction.getProgress();
     List<KeyedCall> spent = request.isSavedWork() ? spentCalls(outcome) : List.of();

@@ -79,7 +79,17 @@ final class CallOuts {
       calls.saveNotice();
     }
     runner.phase = TurnRunner.Phase.CALLING;
-    calls.callOut(() -> resumeAfterCalls(calls, () -> {}));
+    calls.callOut(mayNoticeLater(request), () -> resumeAfterCalls(calls, () -> {}));
+  }
+
+  /**
+   * Whether the turn's keys are settled before its notice. An alarm gets its key with that, and an
+   * older host may derive other keys.
+   */
+  private boolean mayNoticeLater(Request request) {
+    return request.alarm() == null
+        && request.work.refusalOfIndependentCalls() == null
+        && tenancy.shared.context().layout().map().getFormat() >= Formats.SIXTH;
   }
 
   /** The turn has no outcome, like one that has found no thread. */

@@ -22,7 +22,6 @@ public final class Messaging {
   public final ShardClocks shardClocks;
   public final AgeClock ageClock;
   public final HeardTime time = new HeardTime();
-  public final RestartedTurns restartedTurns = new RestartedTurns();
 
   public final ReceiverLines receiverLines;
   public final CallingTurns callingTurns;
