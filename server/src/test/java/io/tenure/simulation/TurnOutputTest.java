@@ -347,12 +347,20 @@ class TurnOutputTest {
 
   @Test
   void aCalleesFirstAnswerIsLostAndItsCallIsSentAgain_itDrawsOneTicket() {
+    List<Reply> lost = new ArrayList<>();
     bench.cluster.network.loses =
-        it -> it instanceof Reply reply && reply.getProgress().getKeyedCallsCount() > 0;
+        it ->
+            it instanceof Reply reply
+                && reply.getProgress().getKeyedCallsCount() > 0
+                && lost.add(reply);
     List<Result> results = new ArrayList<>();
     bench.send("cashier/root", "play", script(call("middle", TICKET), TICKET), "key", results::add);
-    bench.world.runFor(500);
+    bench.world.runFor(1500);
+    assertThat(lost).hasSize(1);
     holdCallsTo("nobody");
+    // A turn's call is sent again only once its link has broken.
+    List<SimNode> hosts = bench.cluster.hosts;
+    hosts.forEach(one -> hosts.forEach(other -> bench.cluster.network.reset(one, other)));
     bench.world.runFor(10_000);
 
     assertThat(results).extracting(it -> it.value().toStringUtf8()).containsExactly("\"12\"");
