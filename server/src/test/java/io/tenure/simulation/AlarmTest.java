@@ -212,6 +212,26 @@ class AlarmTest {
   }
 
   @Test
+  void aBacklogNeverEnds_andALaterAlarmsFirstWakeUpIsLost_thatOneStillRings() {
+    long at = bench.nowMillis() + 30_000;
+    for (int i = 0; i < 20_000; i++) {
+      bench.send(
+          "reminders/" + i, "set", Map.of("name", "n", "at", at, "failures", 0), "", _ -> {});
+      world.runFor(i % 20 == 0 ? 10 : 0);
+    }
+    long later = set(X, "later", at + 500 - bench.nowMillis(), 0);
+    world.runFor(5000);
+    bench.restartHosts();
+    Set<String> lostOnce = new HashSet<>();
+    bench.cluster.network.loses =
+        it -> it instanceof WakeUp wakeUp && (!wakeUp.getObject().equals(X) || lostOnce.add(X));
+    world.runFor(later + 9000 - bench.nowMillis());
+
+    assertThat(bench.cluster.meters.counter("tenure.host.alarms").count()).isOne();
+    assertThat(fatesOf(bench, X).get("later").rings()).isOne();
+  }
+
+  @Test
   void nothingIsDue_nothingIsSent() {
     set(X, "rung", 0, 0);
     set(X, "cleared", 5000, 0);

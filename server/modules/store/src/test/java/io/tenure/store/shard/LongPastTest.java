@@ -190,6 +190,33 @@ class LongPastTest {
     assertThat(woken).containsExactly("test/0400", "test/0401", "test/0700");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 60})
+  void manyAlarmsLieInTheFuture_aLateOutboxIsWokenSoon_andAgain(int minutes) {
+    long soonMillis = shard.loop.wallMillis() + Duration.ofMinutes(30).toMillis();
+    long farMillis = shard.loop.wallMillis() + Duration.ofMinutes(minutes).toMillis();
+    for (int row = 0; row < 10 * ROWS; row++) {
+      table.putIn(Rows.alarms(), AlarmIndex.position(soonMillis, name(row)), new byte[1]);
+    }
+    Lease lease = Lease.newBuilder().setOutboxMillis(farMillis).build();
+    table.put(Rows.lease(OBJECT), lease.toByteArray());
+    var index = new AlarmIndex(table);
+    index.adopt(OBJECT, lease);
+    table.commit(table.appliedIndex() + 1);
+    table.readAsideOn(reads::add);
+    var _ = index.takeLowerBound();
+    index.lowerBoundTo(AlarmIndex.position(Math.min(soonMillis, farMillis), ""));
+    var sweep = new OutboxSweep(shard.loop, table, index, new Leases(table, () -> 1 << 20));
+
+    for (int tick = 0; tick < 30; tick++) {
+      sweep.tick(woken::addAll);
+      runWaitingReads();
+      shard.loop.runFor(100);
+    }
+
+    assertThat(woken).containsExactly(OBJECT, OBJECT);
+  }
+
   @Test
   void anOpaqueKeyMayHaveAMarkOnDisk_itIsReadAside_andThenFound() {
     String key =

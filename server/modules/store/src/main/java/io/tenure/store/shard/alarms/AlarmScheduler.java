@@ -75,6 +75,7 @@ public final class AlarmScheduler {
   private final Set<String> deferred = ConcurrentHashMap.newKeySet();
 
   private final AlarmSearches searches;
+  private final RecentSearch recentSearch;
 
   public AlarmScheduler(
       Machine.Parts parts, Ledger ledger, HostChooser hosts, BooleanSupplier holdsAlarms) {
@@ -89,6 +90,7 @@ public final class AlarmScheduler {
     this.searches =
         new AlarmSearches(
             loop, parts.table(), ledger.alarms, new Line(due.oldest), new Line(due.newest));
+    this.recentSearch = new RecentSearch(loop, parts.table(), ledger.alarms, new Line(due.recent));
     this.targets = new WakeUpTargets(hosts);
   }
 
@@ -121,6 +123,9 @@ public final class AlarmScheduler {
       searches.advance();
     }
     searches.lookAtThePresent();
+    if (searches.isBehind()) {
+      recentSearch.tick();
+    }
   }
 
   /** Only the leader calls this. */

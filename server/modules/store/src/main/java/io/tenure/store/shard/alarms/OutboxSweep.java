@@ -19,6 +19,10 @@ import java.util.function.Predicate;
  * <p>They are among the future rows of the {@link AlarmIndex}, which the sweep reads a page at a
  * time. The index knows how late an outbox can be, so with sound clocks only the first sweep reads
  * anything.
+ *
+ * <p>Among millions of alarms, a sweep takes too long to find them, or to find them again after a
+ * lost wake-up. So meanwhile a short pass repeatedly reads the rows just below the latest wake-up
+ * that this replica has seen, where that clock has put all of its own.
  */
 public final class OutboxSweep {
   private static final int PAGE_ROWS = 128;
@@ -30,47 +34,73 @@ public final class OutboxSweep {
   private final Table table;
   private final AlarmIndex index;
   private final Leases leases;
-
-  /** Where the next page begins, or null between two sweeps. */
-  private byte[] position;
-
-  private long throughMillis;
-  private long nextPageNanos;
-
-  /** The page that is being read, or null. */
-  private SingleRead page;
+  private final Pass whole;
+  private final Pass ofTheLatest;
 
   public OutboxSweep(Loop loop, Table table, AlarmIndex index, Leases leases) {
     this.loop = loop;
     this.table = table;
     this.index = index;
     this.leases = leases;
-    this.nextPageNanos = loop.nanoTime();
+    this.whole = new Pass();
+    this.ofTheLatest = new Pass();
   }
 
   /** Reads the next page, if one is due. The leader calls this while no search is under way. */
   public void tick(Consumer<List<String>> wake) {
     long soundMillis = loop.wallMillis() + OutboxWakes.MOST_BELIEVED_MILLIS;
-    if (page != null) {
-      page.request();
-      return;
-    } else if (loop.nanoTime() - nextPageNanos < 0 || !index.hasBeenSearched()) {
-      return;
-    } else if (position == null && index.mayHaveOutboxAfter(soundMillis)) {
-      throughMillis = index.lowerOutboxBoundTo(soundMillis);
-      position =
-          index.mayHaveDue(throughMillis) ? AlarmIndex.firstPositionAfter(soundMillis) : null;
+    if (whole.mayBegin() && index.mayHaveOutboxAfter(soundMillis)) {
+      whole.begin(soundMillis, index.lowerOutboxBoundTo(soundMillis));
     }
-    if (position != null) {
-      page = new SingleRead(table, new Page(soundMillis, wake));
-      page.request();
+    long latestMillis = index.latestSeenOutboxMillis();
+    long nearMillis = latestMillis - OutboxWakes.MOST_BELIEVED_MILLIS;
+    if (ofTheLatest.mayBegin() && whole.isLong() && latestMillis > soundMillis) {
+      ofTheLatest.begin(Math.max(nearMillis, soundMillis), latestMillis);
+    }
+    whole.advance(soundMillis, wake);
+    ofTheLatest.advance(soundMillis, wake);
+  }
+
+  private final class Pass {
+    /** Where the next page begins, or null between two passes. */
+    byte[] position;
+
+    long throughMillis;
+    long nextPassNanos = loop.nanoTime();
+    boolean hasReadAPage;
+
+    /** The page that is being read, or null. */
+    SingleRead page;
+
+    boolean mayBegin() {
+      return position == null && loop.nanoTime() - nextPassNanos >= 0 && index.hasBeenSearched();
+    }
+
+    boolean isLong() {
+      return position != null && hasReadAPage;
+    }
+
+    void begin(long afterMillis, long lastMillis) {
+      throughMillis = lastMillis;
+      hasReadAPage = false;
+      position = index.mayHaveDue(lastMillis) ? AlarmIndex.firstPositionAfter(afterMillis) : null;
+    }
+
+    void advance(long soundMillis, Consumer<List<String>> wake) {
+      if (page == null && position != null && index.hasBeenSearched()) {
+        page = new SingleRead(table, new Page(this, soundMillis, wake));
+      }
+      if (page != null) {
+        page.request();
+      }
     }
   }
 
   /** Runs on a reader's thread, since it may wait for the disk. */
   private final class Page implements Runnable {
-    private final byte[] from = position;
-    private final long toMillis = throughMillis;
+    private final Pass pass;
+    private final byte[] from;
+    private final long toMillis;
     private final Predicate<String> isHidden = index.hiddenFromSearch();
     private final long soundMillis;
     private final Consumer<List<String>> wake;
@@ -79,7 +109,10 @@ public final class OutboxSweep {
     private int rows;
     private byte[] next;
 
-    Page(long soundMillis, Consumer<List<String>> wake) {
+    Page(Pass pass, long soundMillis, Consumer<List<String>> wake) {
+      this.pass = pass;
+      this.from = pass.position;
+      this.toMillis = pass.throughMillis;
       this.soundMillis = soundMillis;
       this.wake = wake;
     }
@@ -109,12 +142,16 @@ public final class OutboxSweep {
     }
 
     private void finish() {
-      page = null;
-      position = next;
-      nextPageNanos = loop.nanoTime() + (next == null ? PAUSE_NANOS : 0);
+      pass.page = null;
+      pass.position = next;
+      pass.hasReadAPage = true;
+      pass.nextPassNanos = loop.nanoTime() + PAUSE_NANOS;
+      if (!late.isEmpty()) {
+        ofTheLatest.nextPassNanos = pass.nextPassNanos;
+      }
       // A wake-up may be lost, so the next sweep looks again.
       index.raiseOutboxBoundTo(latestMillis);
-      if (next == null) {
+      if (next == null && pass.equals(whole)) {
         index.sweepEnded();
       }
       wake.accept(late);

@@ -175,6 +175,15 @@ public final class AlarmIndex {
    */
   public byte[] searchSlice(
       byte[] from, byte[] to, Predicate<String> isHidden, BiPredicate<String, Long> visitor) {
+    return searchSlice(from, to, /* downwards= */ false, isHidden, visitor);
+  }
+
+  public byte[] searchSlice(
+      byte[] from,
+      byte[] to,
+      boolean downwards,
+      Predicate<String> isHidden,
+      BiPredicate<String, Long> visitor) {
     int[] hidden = {0};
     byte[][] cutAmongHidden = {null};
     byte[] cut =
@@ -182,7 +191,7 @@ public final class AlarmIndex {
             Rows.alarms(),
             from,
             to,
-            /* downwards= */ false,
+            downwards,
             (position, _) -> {
               var object = new String(position, Long.BYTES, position.length - Long.BYTES, UTF_8);
               if (!isHidden.test(object)) {
