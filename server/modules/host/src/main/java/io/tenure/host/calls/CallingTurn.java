@@ -220,6 +220,11 @@ public final class CallingTurn {
     return isAborted;
   }
 
+  /** Whether it was aborted at a named call that its alarm has {@linkplain AlarmKeys barred}. */
+  public boolean wantsNamedCall() {
+    return isOpen() && transaction.getProgress().getWantsNamedCall();
+  }
+
   /** Null unless the turn has to end with this at a call, and not run again. */
   public Outcome refusal() {
     return refusal;
@@ -239,9 +244,8 @@ public final class CallingTurn {
 
   /** For an alarm whose attempt has thrown. Returns whether the next is to make its calls anew. */
   public boolean startsAfreshIn(Turn saved) {
-    List<KeyedCall> calls = isOpen() ? transaction.getProgress().getKeyedCallsList() : List.of();
     // Code that was stopped at a call has undone nothing, and would pay again in every attempt.
-    if (breaksRuleOfNames() || AlarmKeys.areKept(calls, earlier.log())) {
+    if (breaksRuleOfNames() || AlarmKeys.areKept(keyedCalls(), earlier.log())) {
       return false;
     }
     CallLog.Builder log = AlarmKeys.renewed(earlier.log());
@@ -249,6 +253,10 @@ public final class CallingTurn {
       earlier.save(log, request, saved);
     }
     return true;
+  }
+
+  private List<KeyedCall> keyedCalls() {
+    return isOpen() ? transaction.getProgress().getKeyedCallsList() : List.of();
   }
 
   /** Whether a callee has refused one of the attempt's keys as expired. */
@@ -263,7 +271,10 @@ public final class CallingTurn {
 
   /** Whether some call may stay done although the turn does not take effect. */
   public boolean mayHaveChangedOthers() {
-    return callsIndependently || hasAppliedPlainCall || (call != null && wantsPlainWrite());
+    return callsIndependently
+        || hasAppliedPlainCall
+        || earlier.log().getOwnCallsCount() > 0
+        || (call != null && wantsPlainWrite());
   }
 
   /**
@@ -389,7 +400,11 @@ public final class CallingTurn {
    */
   private boolean isTakenForARead(ObjectCall wanted) {
     boolean mayBeARepeat = request.isSavedWork() || transaction.getFollowsPlainCalls();
-    return (!mayBeARepeat || needsAName(wanted)) && !hasMistakenAWrite && isReadOnlyHere(wanted);
+    return (!mayBeARepeat || needsAName(wanted)) && seemsToOnlyRead(wanted);
+  }
+
+  private boolean seemsToOnlyRead(ObjectCall wanted) {
+    return !hasMistakenAWrite && isReadOnlyHere(wanted);
   }
 
   private boolean isReadOnlyHere(ObjectCall wanted) {
@@ -453,14 +468,22 @@ public final class CallingTurn {
       transaction.getProgressBuilder().setWantsRootKeys(true);
       isAborted = true;
       resume.run();
+    } else if (wanted.isNamed() && origin.getBarsNamedCalls() && !seemsToOnlyRead(wanted)) {
+      transaction.getProgressBuilder().setWantsNamedCall(true);
+      isAborted = true;
+      resume.run();
     } else {
       address(outgoing, isPart);
-      Runnable send = () -> send(outgoing, id, isPart, resume);
-      if (wanted.isIndependent() && mayWrite(wanted)) {
-        checkBeforeIndependentCall(outgoing, () -> (isAborted ? resume : send).run());
-      } else {
-        send.run();
-      }
+      announceAndSend(outgoing, id, isPart, resume);
+    }
+  }
+
+  private void announceAndSend(OutgoingCall outgoing, long id, boolean isPart, Runnable resume) {
+    Runnable send = () -> send(outgoing, id, isPart, resume);
+    if (wantsPlainWrite()) {
+      checkBeforeIndependentCall(outgoing, () -> (isAborted ? resume : send).run());
+    } else {
+      send.run();
     }
   }
 
@@ -479,8 +502,15 @@ public final class CallingTurn {
         outgoing.exchange(
             timeoutNanos,
             reply -> {
-              answered(outgoing, id, isPart, reply);
-              resume.run();
+              if (reply.getProgress().getWantsNamedCall() && !origin.getBarsNamedCalls()) {
+                call = null;
+                hasAppliedPlainCall = true;
+                outgoing.allowNamedCalls();
+                announceAndSend(outgoing, id, isPart, resume);
+              } else {
+                answered(outgoing, id, isPart, reply);
+                resume.run();
+              }
             });
     call.start();
   }
@@ -499,7 +529,7 @@ public final class CallingTurn {
 
   private KeyedCall announcementOf(OutgoingCall outgoing) {
     KeyedCall.Builder announcement = outgoing.announcement(transaction.getProgress());
-    if (!hasMistakenAWrite && isReadOnlyHere(journal.wanted())) {
+    if (seemsToOnlyRead(journal.wanted())) {
       return announcement.setChangedNothing(true).clearFollowsRandomId().build();
     } else if (!request.keepsIndependentFailures()) {
       announcement.addAllFollowsFailures(HookFailures.failuresIn(transaction.getProgress()));
@@ -580,6 +610,9 @@ public final class CallingTurn {
       outgoing.passOnTime();
     }
     outgoing.setAge(age);
+    if (origin.getBarsNamedCalls()) {
+      outgoing.barNamedCalls();
+    }
     if (isPart) {
       TurnKeys own = request.keys();
       outgoing.makePartOf(transaction, hasAppliedPlainCall ? orSpare(own) : own, journal);
@@ -600,6 +633,9 @@ public final class CallingTurn {
       outgoing.deriveKeysFromRoot(transaction);
     }
     outgoing.setInsists(transaction.getKeysToRetryList().contains(outgoing.key()));
+    if (!outgoing.isKeyedByName && AlarmKeys.mayLose(outgoing.key(), transaction)) {
+      outgoing.barNamedCalls();
+    }
   }
 
   private TurnKeys independentKeys() {
@@ -761,7 +797,7 @@ public final class CallingTurn {
         saved.noteChangeOfCalleesFields();
       }
     }
-    if (request.isOverAfter(outcome)) {
+    if (request.isOverAfter(outcome) && OwnCalls.areAllAmong(keyedCalls(), earlier.log())) {
       earlier.deleteRows(saved);
     }
     if (isOpen() && isRoot() && request.isSavedWork()) {
