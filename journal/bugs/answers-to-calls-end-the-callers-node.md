@@ -12,11 +12,13 @@ By reading, `Exchange` and `HostLane` take no room for an answer before they sen
 
 ## Fix
 
-The arguments and answers of unfinished turns count against an eighth of the heap (`CallingTurns`). A new turn first reserves what both of its method's last two turns have needed. A turn that finds no room, then or for an answer, is turned away as overloaded without an outcome, like one that finds no thread. Turns that wait could have held what others need to finish, so none waits.
+The arguments and answers of unfinished turns count against a quarter of the heap (`CallingTurns`). A new turn first reserves what both of its method's last two turns have needed. A turn that finds no room, then or for an answer, is turned away as overloaded without an outcome, like one that finds no thread. Turns that wait could have held what others need to finish, so none waits.
+
+At first all turns shared that budget alike. A tester showed that callers then held the room that their callees needed, and almost nothing succeeded (`limits/nested-calls-wait-for-the-room-that-their-callers-hold`). So new work may now fill a fifth of it, roots two fifths, and each depth of calls a third of the rest.
 
 ## Cost
 
-A burst of turns with large answers now gets 429 beyond that budget, also where the heap would have held it.
+A burst of turns with large answers now gets 429 beyond its share of that budget, also where the heap would have held it.
 
 ## Tests
 

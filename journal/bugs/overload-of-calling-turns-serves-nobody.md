@@ -12,14 +12,16 @@ By reading, each caller's queue has one call, and its turn waits without a threa
 
 ## Fix
 
-When a turn runs out of time although its calls were being answered, its loop limits the open turns of that method to as many as it has lately finished in 5 s (`CallingTurns`). Further ones are turned away as overloaded at their first call. Each turn that finishes raises the limit, and the limit ends once it has refused nothing for 10 s.
+When 32 turns of a method run out of time together although their calls were being answered, their loop limits the open turns of that method to as many as it has lately finished in 5 s (`CallingTurns`). Further ones are turned away as overloaded at their first call. Each turn that finishes raises the limit, and the limit ends once it has refused nothing for 10 s.
 A turn that spent most of its time on one call sets no limit, so a callee that is down costs no other caller its place. Called turns are never limited in number, since their roots are.
 
 A first version kept at least 32 places, and raised the limit for turns of any length. In the simulation it fell back into time-outs every 45 s, and served 60% of the capacity.
 
+A tester then showed that one turn with too many calls throttled its method for all objects, since a single time-out set the limit (`limits/one-turn-that-times-out-throttles-its-method-for-all`). That is why it takes 32.
+
 ## Cost
 
-The limit needs evidence, so the first ten seconds of such an overload still end in time-outs.
+The limit needs evidence, so the first ten seconds of such an overload still end in time-outs. If 32 turns of one method on one loop are each too long, its sound turns are limited too, until their successes have raised the limit.
 
 ## Tests
 

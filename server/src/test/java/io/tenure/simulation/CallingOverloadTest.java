@@ -29,6 +29,14 @@ class CallingOverloadTest {
       sums.update(n -> n + 1);
     }
 
+    public void pass(String name, int hops, String text) {
+      if (hops > 0) {
+        object(Folder.class, name + "-" + hops)
+            .call(Folder::pass, name, hops - 1, "x".repeat(100_000));
+      }
+      sums.update(n -> n + 1);
+    }
+
     @ReadOnly
     public String text(int length) {
       return "x".repeat(length);
@@ -101,6 +109,40 @@ class CallingOverloadTest {
     for (int i = 0; i < CLIENTS; i++) {
       assertThat(bench.call("folder/" + i, "sums", Map.of()).asLong()).isOne();
     }
+  }
+
+  @Test
+  void oneTurnIsTooLong_noOtherOfItsMethodIsRefused() {
+    bench.cluster.fixedTurnNanos = 100_000_000;
+    Map<String, ?> tooLong = Map.of("reads", 90, "length", 1, "last", "document");
+    for (int i = 0; i < 4; i++) {
+      assertThat(bench.await("folder/long" + i, "sum", tooLong, "").code()).isNotEqualTo(Code.OK);
+    }
+    repeats = false;
+    for (int i = 0; i < 50; i++) {
+      ask("folder/" + i, Map.of("reads", 0, "length", 1, "last", "own" + i), 0);
+    }
+    bench.world.runFor(10_000);
+
+    assertThat(answers).isEqualTo(Map.of(Code.OK, 50));
+  }
+
+  @Test
+  void chainsPassLargeArgumentsOn_noCalleeWaitsForTheRoomOfItsCallers() {
+    bench.cluster.heapBytes = 64 << 20;
+    bench.restartHosts();
+    bench.world.runFor(5000);
+    for (int i = 0; i < CLIENTS; i++) {
+      bench.send(
+          "folder/" + i,
+          "pass",
+          Map.of("name", "" + i, "hops", 2, "text", ""),
+          "",
+          result -> answers.merge(result.code(), 1, Integer::sum));
+    }
+    bench.world.runFor(15_000);
+
+    assertThat(answers).containsOnlyKeys(Code.OK, Code.OVERLOADED);
   }
 
   private static boolean isForLedger(Object message) {

@@ -86,6 +86,11 @@ public final class Limiter {
         || budget.heldBytes.get() > budget.processBytes / 2;
   }
 
+  /** The share of the process's limit that is taken. */
+  public double fillOfProcess() {
+    return (double) budget.heldBytes.get() / budget.processBytes;
+  }
+
   /** Counts a call of this size, if there is room for it. */
   public boolean tryAcquire(long itemBytes) {
     boolean hasRoom = hasRoomFor(itemBytes);

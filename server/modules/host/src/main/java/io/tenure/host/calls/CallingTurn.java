@@ -302,7 +302,9 @@ public final class CallingTurn {
   /** A run has been cut short at a call. Returns false if the host has no room for it to wait. */
   public boolean tryToWait() {
     if (!isOpen()) {
-      place = messaging.callingTurns.tryToAdmit(request.kind(), !origin.hasAge() && !wasAdmitted);
+      int depth = origin.hasAge() ? origin.getWaitingCount() + 1 : 0;
+      int bytes = journal.wanted().arguments().size();
+      place = messaging.callingTurns.tryToAdmit(request.kind(), depth, wasAdmitted, bytes);
       if (place == null) {
         return false;
       }

@@ -40,7 +40,7 @@ public record HostBudgets(
             new ByteBudget(RESERVED_BYTES, 32 << 20, heapBytes / 8),
             new ByteBudget(RESERVED_BYTES, 32 << 20, heapBytes / 16),
             new ByteBudget(RESERVED_BYTES, heapBytes / 6, heapBytes / 6),
-            new ByteBudget(RESERVED_BYTES, heapBytes / 8, heapBytes / 8),
+            new ByteBudget(RESERVED_BYTES, heapBytes / 4, heapBytes / 4),
             new EdgeQuotas(heapBytes / 4),
             node);
     // Until a commit is applied, its object has a copy that cannot be evicted.

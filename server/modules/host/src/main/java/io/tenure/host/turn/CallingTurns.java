@@ -10,17 +10,31 @@ import java.util.Map;
  * Bounds the turns of one loop that wait for their calls. They hold no thread and stand in no
  * queue, so no other limit sees them.
  *
- * <p>Their arguments and answers count against a budget. Their number has no limit until a turn
- * runs out of time although its calls were being answered. Its method may then have as many turns
- * open as it can finish in half of that time, and more with each one that finishes.
+ * <p>Their arguments and answers count against a budget. The deeper a turn is in a chain of calls,
+ * the more of that it may fill, so callers never hold the room that their callees need.
+ *
+ * <p>Their number has no limit until many run out of time together although their calls were being
+ * answered. Their method may then have as many turns open as it can finish in half of that time,
+ * and more with each one that finishes.
  */
 public final class CallingTurns {
   private static final int LEAST_TURNS = 4;
+
+  /** Fewer turns that run out of time together may just be too long. */
+  private static final int CROWD = 32;
+
+  private static final double FILL_FOR_NEW_WORK = 0.2;
+  private static final double FILL_FOR_ROOTS = 0.4;
+
+  /** Each depth leaves this share of what the one above has left. */
+  private static final double LEFT_BY_DEPTH = 2.0 / 3;
+
   private static final long HALF_TIME_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** A turn that is quicker adds a whole place to the limit, and a slower one a small part. */
   private static final long QUICK_NANOS = HALF_TIME_NANOS / 2;
 
+  private static final double MIDDLE_GROWTH = 0.4;
   private static final double SLOW_GROWTH = 1.0 / 16;
 
   /** A turn that is slower adds nothing, since with more of them all would run out of time. */
@@ -32,6 +46,7 @@ public final class CallingTurns {
   private static final class Method {
     int open;
     long finished;
+    long lost;
     double limit = Double.POSITIVE_INFINITY;
     long limitedNanos;
 
@@ -53,9 +68,11 @@ public final class CallingTurns {
   /**
    * Returns null if there is no room for the turn.
    *
-   * @param isNewWork false if another turn waits for it, or if it only starts afresh
+   * @param depth how many turns wait for it
+   * @param argumentBytes those of its first call
    */
-  public Place tryToAdmit(String kind, boolean isNewWork) {
+  public Place tryToAdmit(String kind, int depth, boolean startsAfresh, long argumentBytes) {
+    boolean isNewWork = depth == 0 && !startsAfresh;
     Method method = methods.computeIfAbsent(kind, _ -> new Method());
     long nowNanos = loop.nanoTime();
     if (isNewWork && method.open >= method.limit) {
@@ -65,8 +82,9 @@ public final class CallingTurns {
       }
       method.limit = Double.POSITIVE_INFINITY;
     }
-    var place = new Place(method, nowNanos);
-    if (isNewWork && !place.tryToReserve(Math.min(method.lastBytes, method.earlierBytes))) {
+    var place = new Place(method, depth, nowNanos);
+    long expectedBytes = Math.max(argumentBytes, Math.min(method.lastBytes, method.earlierBytes));
+    if (isNewWork && !place.tryToReserve(expectedBytes, FILL_FOR_NEW_WORK)) {
       return null;
     }
     method.open++;
@@ -78,11 +96,15 @@ public final class CallingTurns {
     private final Method method;
     private final long beganNanos;
     private final long finishedBefore;
+    private final long lostBefore;
+    private final double mostFill;
     private long reservedBytes;
     private long usedBytes;
     private boolean hasRunOutOfTime;
 
-    private Place(Method method, long nowNanos) {
+    private Place(Method method, int depth, long nowNanos) {
+      this.lostBefore = method.lost;
+      this.mostFill = 1 - (1 - FILL_FOR_ROOTS) * StrictMath.pow(LEFT_BY_DEPTH, depth);
       this.method = method;
       this.beganNanos = nowNanos;
       this.finishedBefore = method.finished;
@@ -91,7 +113,7 @@ public final class CallingTurns {
     /** If it returns false, the turn has to be turned away. */
     public boolean tryToHold(long moreBytes) {
       usedBytes += moreBytes;
-      boolean hasRoom = tryToReserve(usedBytes);
+      boolean hasRoom = tryToReserve(usedBytes, mostFill);
       if (!hasRoom) {
         noteBytes();
       }
@@ -99,10 +121,15 @@ public final class CallingTurns {
     }
 
     /** A turn that is larger than the budget gets through while it has most of that itself. */
-    private boolean tryToReserve(long wantedBytes) {
+    private boolean tryToReserve(long wantedBytes, double fill) {
       if (wantedBytes <= reservedBytes) {
         return true;
-      } else if (!bytes.hasRoomFor(wantedBytes) && 2 * reservedBytes <= bytes.bytes()) {
+      }
+      boolean hasRoom =
+          wantedBytes <= Limiter.SMALL_BYTES
+              ? bytes.hasRoomFor(wantedBytes)
+              : bytes.fillOfProcess() <= fill;
+      if (!hasRoom && 2 * reservedBytes <= bytes.bytes()) {
         return false;
       }
       bytes.addBytes(wantedBytes - reservedBytes);
@@ -114,13 +141,23 @@ public final class CallingTurns {
     public void ranOutOfTime(long sentNanos) {
       long nowNanos = loop.nanoTime();
       long openNanos = nowNanos - beganNanos;
-      hasRunOutOfTime = true;
       // One callee that does not answer says nothing about the others.
-      if (openNanos > HALF_TIME_NANOS && nowNanos - sentNanos < openNanos / 2) {
+      boolean counts =
+          !hasRunOutOfTime && openNanos > HALF_TIME_NANOS && nowNanos - sentNanos < openNanos / 2;
+      hasRunOutOfTime = true;
+      method.lost += counts ? 1 : 0;
+      boolean isLimited =
+          Double.isFinite(method.limit) && nowNanos - method.limitedNanos < LIMIT_NANOS;
+      if (counts && (method.lost - lostBefore >= CROWD || (isLimited && isSharedFate()))) {
         double pace = (double) (method.finished - finishedBefore) / openNanos;
         method.limit = Math.max(LEAST_TURNS, pace * HALF_TIME_NANOS);
         method.limitedNanos = nowNanos;
       }
+    }
+
+    /** Whether about as many have run out of time beside this turn as have finished. */
+    private boolean isSharedFate() {
+      return 2 * (method.lost - lostBefore) > method.finished - finishedBefore;
     }
 
     /** The turn has an outcome. */
@@ -128,9 +165,15 @@ public final class CallingTurns {
       noteBytes();
       if (!hasRunOutOfTime) {
         method.finished++;
-        long tookNanos = loop.nanoTime() - beganNanos;
-        method.limit += tookNanos < QUICK_NANOS ? 1 : tookNanos < LATE_NANOS ? SLOW_GROWTH : 0;
+        method.limit += growthAfter(loop.nanoTime() - beganNanos);
       }
+    }
+
+    private static double growthAfter(long tookNanos) {
+      if (tookNanos < HALF_TIME_NANOS) {
+        return tookNanos < QUICK_NANOS ? 1 : MIDDLE_GROWTH;
+      }
+      return tookNanos < LATE_NANOS ? SLOW_GROWTH : 0;
     }
 
     private void noteBytes() {
