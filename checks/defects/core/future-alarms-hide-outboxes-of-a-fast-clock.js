@@ -2,7 +2,7 @@
 // After a failover, delivery should go on within 40 s at worst, and a wrong wall clock should decide only about keys and alarms.
 // With --control the clock is right. With --few it is wrong, and there are only 1,000 alarms. Needs a C compiler.
 const fs = require('fs'), { execFileSync } = require('child_process');
-const { check, defect, control, sleep, say, tmp, write, must, jar, STORES_APART } = require('../lib');
+const { check, defect, control, say, tmp, write, must, jar, STORES_APART } = require('../lib');
 const { RTT, startCluster, writeAll } = require('../lib/outage');
 const { sendUntil, secondsUntilDelivered } = require('./lib/couriers');
 
