@@ -5,4 +5,4 @@
 - **Cause:** A target takes no object that awaits a purge, but the source began such moves all the same, and gave each up after 3 s. A shard's purge begins only when none of its objects is moving, and some always were.
 - **Fix:** A source begins no move of an object that awaits a purge.
 - **Cost:** None.
-- **Test:** `JurisdictionTest.manyObjectsAreErased…`, and `third-fixes/erase-and-declaration-wait-for-each-other.js`.
+- **Test:** Only the script `third-fixes/erase-and-declaration-wait-for-each-other.js`. A system test with 3,000 objects passed without the fix too.

@@ -65,6 +65,10 @@ public final class Application {
   private List<Place> places;
 
   private List<DeclaredMigration> migrationsOfJars = List.of();
+
+  /** Null until they are needed. To find those of a script takes a process of its own. */
+  private List<DeclaredMigration> migrations;
+
   private List<String> typesWithComputedFields = List.of();
 
   private volatile String digest = "";
@@ -221,10 +225,13 @@ public final class Application {
 
   /** The SQL migrations that its constructors declare. It throws as {@link #places} does. */
   public synchronized List<DeclaredMigration> migrations() {
-    var _ = places();
-    List<DeclaredMigration> found = new ArrayList<>(migrationsOfJars);
-    scripts.forEach(script -> found.addAll(script.migrations()));
-    return found;
+    if (migrations == null) {
+      var _ = places();
+      List<DeclaredMigration> found = new ArrayList<>(migrationsOfJars);
+      scripts.forEach(script -> found.addAll(script.migrations()));
+      migrations = List.copyOf(found);
+    }
+    return migrations;
   }
 
   /**

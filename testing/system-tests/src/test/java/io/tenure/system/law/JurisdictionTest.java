@@ -14,8 +14,6 @@ import io.tenure.testkit.Node;
 import io.tenure.testkit.Patience;
 import io.tenure.testkit.PlantedBug;
 import io.tenure.testkit.Program;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Order;
@@ -128,25 +125,6 @@ class JurisdictionTest {
       assertThat(cluster.admin().placementOf(chat).home()).isIn("b", "c", "d");
     }
     assertThat(foundOutside(INSIDE)).isEmpty();
-  }
-
-  @Test
-  void manyObjectsAreErasedWhileTheyAreBroughtIn_bothCommandsEnd() throws IOException {
-    List<String> names = IntStream.range(0, 3000).mapToObj("counter/eu/%04d"::formatted).toList();
-    String line =
-        "{\"object\":\"%s\",\"home\":\"a\",\"entries\":[{\"cell\":\"total\",\"value\":1}]}";
-    Path objects =
-        Files.write(folder.resolve("objects.jsonl"), names.stream().map(line::formatted).toList());
-    Path erased =
-        Files.write(
-            folder.resolve("names"), names.stream().filter(it -> it.matches(".*[02468]")).toList());
-    operator.run(0, "import", objects.toString());
-
-    Program declaring = operator.begin(DECLARE);
-    Patience.await("objects on their way").until(() -> declaring.output().contains("brought in"));
-    operator.run(0, "erase", "--from=" + erased);
-
-    assertThat(Operator.finish(declaring, 0)).contains("Jurisdiction eu holds");
   }
 
   @Test
