@@ -85,6 +85,11 @@ class SqlMigrationTest {
       deleteObject();
     }
 
+    public void closeWithAFarewell() {
+      deleteObject();
+      emit(sql().query(Long.class, "SELECT count(*) FROM goods"));
+    }
+
     public void readAndThrow(String statement) {
       throw new Rejected(read(statement).toString());
     }
@@ -169,6 +174,14 @@ class SqlMigrationTest {
     assertThat(read("SELECT count(*) FROM goods")).isEqualTo("[0]");
     bench.restartHosts();
     assertThat(read("SELECT count(*) FROM goods")).isEqualTo("[0]");
+
+    assertThat(readAsOperator(TOTAL)).contains("has no database");
+  }
+
+  @Test
+  void aTurnDeletesItsObjectAndEmitsWhatItReads_itLeavesNoDatabase() {
+    fill(1);
+    bench.call(OBJECT, "closeWithAFarewell", Map.of());
 
     assertThat(readAsOperator(TOTAL)).contains("has no database");
   }

@@ -286,7 +286,7 @@ class PublicPathsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"ask-first", "ask-apart", "have-asked"})
+  @ValueSource(strings = {"ask-first", "ask-apart", "have-asked", "ask-in-vain"})
   void requestIsHalfDone_aForgeryThatIsJudgedByAnotherObjectDoesNotBlockIt(String way) {
     String order = HTTP + "/order?" + way;
     assertThat(till.post(order, "", KEY, SIGNED)).contains("\"retryable\":true");

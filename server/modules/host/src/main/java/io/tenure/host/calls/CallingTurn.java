@@ -281,12 +281,13 @@ public final class CallingTurn {
 
   /**
    * Whether an independent call of the open attempt, or of one of its callees, may have been
-   * applied. One that has only read, or has failed, does not count.
+   * applied. One that has only read, or has failed, does not count. Nor does a read that has timed
+   * out.
    */
   public boolean hasAppliedCalls() {
     return isOpen()
         && !transaction.getProgress().getKeyedCallsList().stream()
-            .allMatch(KeyedCall::getChangedNothing);
+            .allMatch(it -> it.getChangedNothing() || it.getSeemsToOnlyRead());
   }
 
   boolean hasChainedKeys() {
@@ -668,7 +669,9 @@ public final class CallingTurn {
     }
     call = null;
     transaction.setProgress(
-        announced.moveInto(outgoing.progressAfter(transaction.getProgress(), reply)));
+        announced.moveInto(
+            outgoing.progressAfter(
+                transaction.getProgress(), reply, seemsToOnlyRead(journal.wanted()))));
     if (isAborted) {
       // The callee was refused a call, but its abort may have been lost.
       return;

@@ -245,7 +245,7 @@ final class OutgoingCall {
   }
 
   /** A call that got no answer adds no step to the list, and so is never applied. */
-  CallProgress.Builder progressAfter(CallProgress before, Reply reply) {
+  CallProgress.Builder progressAfter(CallProgress before, Reply reply, boolean seemsToOnlyRead) {
     boolean isReported = origin.hasTransaction() && reply.hasProgress();
     CallProgress.Builder after = (isReported ? reply.getProgress() : before).toBuilder();
     if (origin.hasTransaction() && reply.getStatus() == Status.EXPIRED) {
@@ -265,6 +265,7 @@ final class OutgoingCall {
       after.addKeyedCalls(
           keyed()
               .setAnswerBytes(reply.getValue().size())
+              .setSeemsToOnlyRead(seemsToOnlyRead && reply.getStatus() != Status.OK)
               .setHasSucceeded(reply.getStatus() == Status.OK)
               .setIsOldFailure(reply.getIsRepeat() && reply.getStatus() != Status.OK)
               .setChangedNothing(!mayHaveApplied(reply) && !reply.getMayHaveChangedOthers()));

@@ -1,5 +1,6 @@
 package io.tenure.edge.http;
 
+import io.tenure.api.CallFailed;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableObject;
 import io.tenure.api.Json;
@@ -35,6 +36,16 @@ public final class Till extends DurableObject {
       object(Till.class, "other").call(Till::cents, OptionalInt.empty());
     } else if (request.query().equals("ask-apart")) {
       centsAt("other");
+    } else if (request.query().equals("ask-in-vain") && request.header("Signature").isEmpty()) {
+      try {
+        object(Till.class, "third")
+            .within(Duration.ofSeconds(1))
+            .independently()
+            .call(Till::awaitSecret);
+      } catch (CallFailed _) {
+        return WebResponse.text(401, "the signature cannot be checked")
+            .withHeader("X-Incident", randomId());
+      }
     } else if (request.query().equals("have-asked")) {
       object(Till.class, "third").call(Till::centsAt, "other");
     }
@@ -129,6 +140,12 @@ public final class Till extends DurableObject {
   @ReadOnly
   public long cents(OptionalInt plus) {
     return cents.get() + plus.orElse(0);
+  }
+
+  /** Its caller times out. */
+  @ReadOnly
+  public String awaitSecret() {
+    throw new TurnState.OutboxFull();
   }
 
   @ReadOnly

@@ -215,7 +215,10 @@ public final class GuardedState implements TurnState {
     return writable;
   }
 
-  /** Whether the code has written, emitted or sent anything since it last deleted the object. */
+  /**
+   * Whether the code has written, emitted or sent anything. After it has deleted the object, only
+   * later rows count, since nothing else brings that back.
+   */
   public boolean hasWrittenSinceDeletion() {
     return hasWrittenSinceDeletion;
   }
@@ -502,7 +505,7 @@ public final class GuardedState implements TurnState {
 
   private void admitWriteOf(ByteString key, int bytes) {
     countWrite(key, bytes);
-    hasWrittenSinceDeletion = true;
+    hasWrittenSinceDeletion |= key != null || !state.deletesObject();
     state.noteChange();
   }
 
