@@ -145,7 +145,8 @@ public final class Till extends DurableObject {
   /** Its caller times out. */
   @ReadOnly
   public String awaitSecret() {
-    throw new TurnState.OutboxFull();
+    awaitStock(/* isThere= */ false);
+    return "secret";
   }
 
   @ReadOnly
