@@ -130,7 +130,7 @@ None of these loses a write or gives a wrong answer.
 | A large direct message or raw broadcast goes to a gateway [once for each lane behind it](gateways.md#a-testers-runs). Beyond 128 MiB in all, that gateway's rooms subscribe again, and their raw sockets close | Emit large data as an event | None |
 | A steady, slow reader of a stream [is cut off](bugs/steady-slow-reader-of-a-stream-is-cut-off.md) | Read ahead | `programs/steady-slow-reader-of-a-stream-is-cut-off` |
 | A client [blames its clock](bugs/client-blames-its-clock-for-a-long-stream.md) for a repeated stream | Use a plain HTTP client | `programs/client-blames-its-clock-for-a-long-stream` |
-| A constructor's timer that writes or sets another [fails an async read](bugs/constructors-interval-fails-a-read.md) | Call another method first | `module-timers.test.ts` |
+| A constructor's timer that writes [fails an async read](bugs/constructors-interval-fails-a-read.md) | Call another method first | `module-timers.test.ts` |
 | A streamed response stays open while its effect's `onEffect` keeps throwing | Mend the hook | None |
 | [A busy room stays at a late gateway](bugs/busy-room-stays-at-a-late-gateway.md) | Drain that gateway | `late-hosts/busy-room-stays-at-a-late-gateway` |
 | A restore, and a move or backup of very small rows, [run at only 16 to 31 MiB/s](pipelined-transfer.md#what-limits-the-rate) on four or five shared cores | Allow for that time | None |

@@ -1,6 +1,14 @@
 import { expect, test } from "vitest";
 import { setUpTenure } from "tenure-objects/testing";
-import type { ChainedGame, Game, Hasher, Neighbour, Packer } from "./ticking/src/index.js";
+import type {
+  ChainedGame,
+  Engine,
+  Game,
+  Hasher,
+  Neighbour,
+  Packer,
+  SavingGame,
+} from "./ticking/src/index.js";
 
 const tenure = setUpTenure({ folder: "test/ticking" });
 
@@ -63,8 +71,19 @@ test("a constructor's interval does not fail the read within which it ticks", as
   expect(await tenure.object<Game>("game", "x").call("awaitTicks")).toBe(true);
 });
 
-test.fails("a constructor's chain of timers does not fail a read_expectedToFail", async () => {
+test("a timer that a constructor sets later does not fail a read, but the read's own does", async () => {
+  expect(await tenure.object<Engine>("engine", "x").call("score")).toBe(0);
+  await expect(tenure.object<Engine>("engine", "y").call("tickInARead")).rejects.toThrow(
+    "may not leave a timer",
+  );
+});
+
+test("a constructor's chain of timers does not fail a read", async () => {
   expect(await tenure.object<ChainedGame>("chained-game", "x").call("pause")).toBe(true);
+});
+
+test.fails("a constructor's timer that writes does not fail a read_expectedToFail", async () => {
+  expect(await tenure.object<SavingGame>("saving-game", "x").call("pause")).toBe(true);
 });
 
 test("a timer that a module sets during a turn does not fail it", async () => {

@@ -2,6 +2,7 @@
 // and gives each a turn. Only while the turn that has set one awaits something does it run as a real
 // timer, so that a method can still await a pause.
 
+import { AsyncLocalStorage } from "node:async_hooks";
 import * as real from "node:timers";
 import { turns } from "./running.js";
 import type { Turn } from "./turn.js";
@@ -16,6 +17,9 @@ const LONGEST_MILLIS = 2 ** 31 - 1;
 let lastNumber = 2 ** 48;
 
 const waiting = new Map<number, Timer>();
+
+/** Follows a constructor through its promises and timers. */
+const constructing = new AsyncLocalStorage<InstanceTimers>();
 
 /** What code gets in place of Node's `Timeout` or `Immediate`. */
 export class Timer {
@@ -73,13 +77,26 @@ export class InstanceTimers {
   #isInCallback = false;
   #onPause: (() => void) | undefined;
   #isAwaiting = false;
-  /** The turn that has constructed the instance can await these too. */
+  /** The turn that has constructed the instance can await these too, and may leave them if it reads. */
   readonly #ofConstructor = new Set<Timer>();
+  #isInFirstTurn = true;
+
+  /** Runs the constructor. The host hears of its timers at once, so that they are no change. */
+  construct<R>(turn: Turn, code: () => R): R {
+    const result = constructing.run(this, code);
+    this.#tellChanges(turn);
+    return result;
+  }
 
   start(timer: Timer): void {
     waiting.set(timer.number, timer);
     this.#all.add(timer);
     this.#changed.add(timer);
+    if (this.#isInFirstTurn && constructing.getStore() === this) {
+      this.#ofConstructor.add(timer);
+    } else {
+      this.#ofConstructor.delete(timer);
+    }
     if (this.#isAwaiting) {
       this.#arm(timer);
     }
@@ -98,10 +115,7 @@ export class InstanceTimers {
   run(number: number): void {
     const timer = waiting.get(number);
     if (timer) {
-      if (timer.repeats && this.#ofConstructor.has(timer) && !this.#changed.has(timer)) {
-        // The host has it already, and a turn that only reads could not set it again.
-        this.#arm(timer);
-      } else if (timer.repeats) {
+      if (timer.repeats) {
         this.start(timer);
       } else {
         this.stop(timer);
@@ -153,7 +167,10 @@ export class InstanceTimers {
 
   #arm(timer: Timer): void {
     disarm(timer);
-    timer.realTimer = real.setTimeout(() => this.run(timer.number), timer.delayMillis);
+    const run = () => this.run(timer.number);
+    const isConstructors = this.#ofConstructor.has(timer);
+    const runAsSet = isConstructors ? () => constructing.run(this, run) : run;
+    timer.realTimer = real.setTimeout(runAsSet, timer.delayMillis);
   }
 
   /** The turn is ending, and the host takes its timers over. Their delays count from now. */
@@ -161,23 +178,21 @@ export class InstanceTimers {
     this.endAwaiting();
     this.#isInCallback = false;
     this.#onPause = undefined;
+    this.#tellChanges(turn);
+    this.#ofConstructor.clear();
+    this.#isInFirstTurn = false;
+  }
+
+  #tellChanges(turn: Turn): void {
     const changed = [...this.#changed];
     this.#changed.clear();
-    this.#ofConstructor.clear();
     for (const timer of changed) {
       if (this.#all.has(timer)) {
-        turn.tell("setTimer", timer.number, timer.delayMillis);
+        turn.tell("setTimer", timer.number, timer.delayMillis, this.#ofConstructor.has(timer));
       } else {
         turn.tell("clearTimer", timer.number);
       }
     }
-  }
-
-  /** The host hears of a constructor's timers at once, since its turn may be one that only reads. */
-  handOverThoseOfConstructor(turn: Turn): void {
-    const own = [...this.#changed];
-    this.handOver(turn);
-    own.forEach((timer) => this.#all.has(timer) && this.#ofConstructor.add(timer));
   }
 
   /** The instance has ended. */

@@ -173,13 +173,12 @@ function start(request: string[]): void {
 function construct({ turn, type, number }: Run): Kept {
   const { objectClass, description } = types.named(type)!;
   const [instance, hasUsedHost] = description.keepsInstance
-    ? noteLoweredFields(() => turn.construct(objectClass))
+    ? turn.owner.timers!.construct(turn, () => noteLoweredFields(() => turn.construct(objectClass)))
     : turn.construct(objectClass);
   requireKnownHooks(instance, description);
   const kept = { instance: instance as Kept["instance"], owner: turn.owner, number };
   if (description.keepsInstance) {
     lastingInstances.set(number, kept);
-    turn.owner.timers!.handOverThoseOfConstructor(turn);
   } else if (description.hasPlainFields || hasUsedHost) {
     instances.keep(type, kept);
   }

@@ -130,6 +130,34 @@ export class ChainedGame extends DurableObject {
   }
 }
 
+@keepsInstance()
+export class Engine extends DurableObject {
+  #loaded = WebAssembly.compile(LARGE_MODULE).then(() => setInterval(() => {}, 1000));
+
+  @readOnly
+  score() {
+    return 0;
+  }
+
+  @readOnly
+  async tickInARead() {
+    await this.#loaded;
+    setTimeout(() => {}, 1000);
+  }
+}
+
+@keepsInstance()
+export class SavingGame extends DurableObject {
+  #ticks = this.cell("ticks", 0);
+  #loop = setInterval(() => this.#ticks.update((n) => n + 1), 1);
+
+  @readOnly
+  async pause() {
+    await new Promise((resolve) => setTimeout(resolve, 50));
+    return this.#loop.hasRef();
+  }
+}
+
 /** As a logger does that batches its lines. */
 let isLogging = false;
 setInterval(() => isLogging && setTimeout(() => {}, 1000), 1).unref();

@@ -46,9 +46,13 @@ final class KeptScriptObject extends ScriptObject {
     return outcome;
   }
 
-  void setTimer(long timer, long delayMillis) {
-    state().admitTimer();
-    timers.set(timer, TimeUnit.MILLISECONDS.toNanos(delayMillis), state().isConstructing());
+  /** What a constructor has started may set a timer after the constructor has returned. */
+  void setTimer(long timer, long delayMillis, boolean followsConstructor) {
+    boolean isConstructors = followsConstructor || state().isConstructing();
+    if (!isConstructors) {
+      state().admitTimer();
+    }
+    timers.set(timer, TimeUnit.MILLISECONDS.toNanos(delayMillis), isConstructors);
   }
 
   @Override

@@ -201,7 +201,8 @@ final class ScriptRun {
       case "attachment" ->
           Optional.ofNullable(object.rawSockets().attachmentOf(in.text())).ifPresent(answer::add);
       case "acceptSubprotocol" -> object.acceptSubprotocol(in.text());
-      case "setTimer" -> ((KeptScriptObject) object).setTimer(in.number(), in.number());
+      case "setTimer" ->
+          ((KeptScriptObject) object).setTimer(in.number(), in.number(), in.hasMore() && in.flag());
       case "clearTimer" -> ((KeptScriptObject) object).timers.clear(in.number());
       case "changed" -> state.noteChange();
       case "sameFields" -> state.noteSameFields();
