@@ -1,4 +1,5 @@
 import { spawnSync } from "node:child_process";
+import { readFileSync } from "node:fs";
 import { expect, test } from "vitest";
 import { setUpTenure } from "tenure-objects/testing";
 import type { Hoarder } from "./hoarders/src/index.js";
@@ -32,6 +33,34 @@ test("instances grow beyond what a turn's process may hold, and none of them end
     expect(await hoarder(`later${number}`).call("pid")).not.toBe(full);
   }
 });
+
+function residentMibOf(pid: number): number {
+  try {
+    return Number(/VmRSS:\s+(\d+)/.exec(readFileSync(`/proc/${pid}/status`, "utf8"))![1]) >> 10;
+  } catch {
+    return 0;
+  }
+}
+
+test.runIf(process.platform === "linux")(
+  "an instance that has filled its process ends, and its memory is freed beside a neighbour",
+  async () => {
+    const byProcess = new Map<number, string>();
+    let [name, pid] = ["", 0];
+    for (let number = 0; !byProcess.has(pid); number++) {
+      byProcess.set(pid, name);
+      name = `ending${number}`;
+      pid = await hoarder(name).call("pid");
+    }
+    await hoarder(name).call("grow", { mib: 300 });
+    await expect.poll(() => residentMibOf(pid)).toBeGreaterThan(300);
+
+    await expect(hoarder(name).call("end")).rejects.toThrow();
+
+    await expect.poll(() => residentMibOf(pid), { timeout: 15_000 }).toBeLessThan(256);
+    expect(await hoarder(byProcess.get(pid)!).call("pid")).toBe(pid);
+  },
+);
 
 test("a turn beside kept instances may take 1 GiB more than they hold", () => {
   const script = `

@@ -2,7 +2,8 @@
 
 import { writeSync } from "node:fs";
 import { Writable } from "node:stream";
-import { setFlagsFromString } from "node:v8";
+import { getHeapStatistics, setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 import { Worker } from "node:worker_threads";
 import { Violation } from "../errors.js";
 
@@ -66,6 +67,33 @@ const keptMib = new Int32Array(new SharedArrayBuffer(4));
 
 export function setKeptMemoryAside(): void {
   keptMib[0] = Math.min(heldMib[0]!, KEPT_MIB);
+}
+
+/** The host gives no new instance to a process that holds this much. */
+const FULL_MIB = 256;
+
+/** Collecting a larger heap could take much of the next turn's time. V8 does it in steps. */
+const MOST_COLLECTED_HEAP_MIB = 512;
+
+const REST_PER_COLLECTION = 30;
+let collect: (() => void) | undefined;
+let restsUntilMs = 0;
+
+/** V8 collects only as code allocates, and a full process may do little of that. */
+export function collectEndedInstances(): void {
+  const startedMs = performance.now();
+  if (
+    heldMib[0]! >= FULL_MIB &&
+    startedMs >= restsUntilMs &&
+    getHeapStatistics().used_heap_size <= MOST_COLLECTED_HEAP_MIB * MIB
+  ) {
+    if (!collect) {
+      setFlagsFromString("--expose-gc");
+      collect = runInNewContext("gc") as () => void;
+    }
+    collect();
+    restsUntilMs = startedMs + REST_PER_COLLECTION * (performance.now() - startedMs);
+  }
 }
 
 const inLeftover = new Int32Array(new SharedArrayBuffer(4));

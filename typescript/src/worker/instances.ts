@@ -1,3 +1,4 @@
+import { collectEndedInstances } from "./guard.js";
 import type { Instance } from "./orders.js";
 import type { Owner } from "./turn.js";
 
@@ -48,4 +49,5 @@ export function dropLastingInstances(numbers: string[]): void {
     lastingInstances.get(number)?.owner.timers!.dropAll();
     lastingInstances.delete(number);
   }
+  collectEndedInstances();
 }

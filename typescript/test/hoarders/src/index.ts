@@ -10,6 +10,11 @@ export class Hoarder extends DurableObject {
     return process.pid;
   }
 
+  /** A turn that throws ends its instance. */
+  end() {
+    throw new Error("it ends");
+  }
+
   /** Returns how many MiB of the heap it holds. */
   grow({ mib }: { mib: number }) {
     for (let added = 0; added < mib; added++) {

@@ -41,6 +41,7 @@ final class Database implements AutoCloseable {
   private boolean hasPartOfARun;
   private final AtomicInteger frozenViews = new AtomicInteger();
   private final AtomicLong deletingWrites = new AtomicLong();
+  private final AtomicLong merges = new AtomicLong();
   private volatile boolean isClosing;
 
   /** {@code handles} are those of all families but the default one. */
@@ -262,7 +263,11 @@ final class Database implements AutoCloseable {
   }
 
   StoredRuns runs() {
-    return new StoredRuns(db);
+    return new StoredRuns(db, merges::incrementAndGet);
+  }
+
+  long merges() {
+    return merges.get();
   }
 
   /**

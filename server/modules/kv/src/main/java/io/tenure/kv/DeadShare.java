@@ -58,7 +58,10 @@ final class DeadShare {
         if (row.isPresent() && files.isDead(row.get())) {
           deleted++;
         } else if (row.isPresent()) {
-          replaced += replacedShareOf(row.get().key(), rows);
+          // Another file may have later rows below a shortened key, which hide its version of this.
+          byte[] own = row.get().key();
+          replaced +=
+              replacedShareOf(own, Arrays.equals(own, key) ? rows : blocks.lastRowsOfBlocksAt(own));
         }
       }
     }
@@ -72,7 +75,7 @@ final class DeadShare {
             .filter(row -> Arrays.equals(row.key(), key))
             .mapToLong(row -> (long) key.length + row.valueBytes())
             .toArray();
-    return 1 - (double) bytes[0] / Arrays.stream(bytes).sum();
+    return bytes.length == 0 ? 0 : 1 - (double) bytes[0] / Arrays.stream(bytes).sum();
   }
 
   /**

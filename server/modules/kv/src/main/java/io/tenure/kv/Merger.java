@@ -60,6 +60,7 @@ final class Merger {
 
   private final Database database;
   private final Path folder;
+  private final Headroom.Account room;
 
   /** Tables differ a little, or all that have like loads would be due together. */
   private final MergePolicy policy = new MergePolicy(new SplittableRandom().nextDouble(8, 12));
@@ -68,7 +69,8 @@ final class Merger {
   private final Lane large;
   private volatile boolean isClosing;
 
-  Merger(Database database, Path folder, MergingThreads threads) {
+  Merger(Database database, Path folder, MergingThreads threads, Headroom headroom) {
+    this.room = headroom.open(database, folder);
     this.database = database;
     this.folder = folder;
     this.small = new Lane(threads.forSmall(), /* isForLarge= */ false);
@@ -77,13 +79,14 @@ final class Merger {
 
   /** To be called whenever the table may have a new run. */
   void look() {
+    room.look();
     large.look();
     small.look();
   }
 
-  /** Makes a write, once the table has room for a further run. */
+  /** Makes a write, once the table has room for a further run, and the disk for a merge. */
   void pace(Runnable write) {
-    while (!isClosing && database.runsInLevelZero() >= MOST_RUNS) {
+    while (!isClosing && (database.runsInLevelZero() >= MOST_RUNS || room.mustWritesWait())) {
       throwIfAnyFailed();
       look();
       LockSupport.parkNanos(PAUSE_NANOS);
@@ -92,7 +95,12 @@ final class Merger {
     look();
   }
 
+  boolean isDiskTight() {
+    return room.isDiskTight();
+  }
+
   void throwIfAnyFailed() {
+    room.work.throwIfAnyFailed();
     small.merges.throwIfAnyFailed();
     large.merges.throwIfAnyFailed();
   }
@@ -104,6 +112,7 @@ final class Merger {
 
   /** Waits for the merges that are under way, so the database should have cut them short. */
   void stop() {
+    room.close();
     small.merges.stop();
     large.merges.stop();
   }

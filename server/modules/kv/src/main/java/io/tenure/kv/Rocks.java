@@ -60,6 +60,8 @@ public final class Rocks implements AutoCloseable {
 
   final MergingThreads merging = new MergingThreads(smallMerges, largeMerges);
 
+  final Headroom headroom = new Headroom(writers, folder -> folder.toFile().getUsableSpace());
+
   /** Held by the one table that is being rewritten for a {@link TableScrub}. */
   final Lock scrubTurn = new ReentrantLock();
 

@@ -64,7 +64,7 @@ public final class RocksTable implements Table, AutoCloseable {
 
   private RocksTable(Rocks rocks, Path folder) {
     this.database = rocks.openTable(folder);
-    this.merger = new Merger(database, folder, rocks.merging);
+    this.merger = new Merger(database, folder, rocks.merging, rocks.headroom);
     this.rows = new WriteBehind(database, merger, rocks.writers(), rocks.bufferBudget.newShare());
     this.asides = new Asides(rocks.readers());
     this.reclaimer = new Reclaimer(this, database, folder, rocks.smallTableBytes);
@@ -282,6 +282,16 @@ public final class RocksTable implements Table, AutoCloseable {
             then.accept(report);
           });
     }
+  }
+
+  /** Whether the disk lacks room for all of the node's tables once more. Any thread may ask. */
+  public boolean isDiskTight() {
+    return merger.isDiskTight();
+  }
+
+  /** A count that rises whenever a merge has replaced files. Any thread may ask. */
+  public long merges() {
+    return database.merges();
   }
 
   /** The scrub covers every commit so far. Any thread may call this. */

@@ -20,9 +20,11 @@ final class StoredRuns {
   private record Run(int level, List<SstFileMetaData> files) {}
 
   private final RocksDB db;
+  private final Runnable afterMerge;
   private final List<Run> runs = new ArrayList<>();
 
-  StoredRuns(RocksDB db) {
+  StoredRuns(RocksDB db, Runnable afterMerge) {
+    this.afterMerge = afterMerge;
     this.db = db;
     for (LevelMetaData level : db.getColumnFamilyMetaData().levels()) {
       if (level.level() == 0) {
@@ -68,7 +70,11 @@ final class StoredRuns {
       if (level > 0) {
         options.setOutputFileSizeLimit(MERGED_FILE_BYTES);
       }
-      return tryToMerge(db, db.getDefaultColumnFamily(), files, level, options);
+      boolean hasMerged = tryToMerge(db, db.getDefaultColumnFamily(), files, level, options);
+      if (hasMerged) {
+        afterMerge.run();
+      }
+      return hasMerged;
     }
   }
 

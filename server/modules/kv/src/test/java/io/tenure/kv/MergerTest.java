@@ -33,7 +33,8 @@ class MergerTest {
   void open() {
     rocks = new Rocks(folder, 8 << 20);
     database = rocks.openTable(folder.resolve("table"));
-    merger = new Merger(database, folder, new MergingThreads(queued::add, queued::add));
+    merger =
+        new Merger(database, folder, new MergingThreads(queued::add, queued::add), rocks.headroom);
   }
 
   @AfterEach

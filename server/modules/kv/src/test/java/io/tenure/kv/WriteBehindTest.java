@@ -17,7 +17,7 @@ class WriteBehindTest {
       var rows =
           new WriteBehind(
               database,
-              new Merger(database, folder, neverMerging()),
+              new Merger(database, folder, neverMerging(), rocks.headroom),
               CompletableFuture.delayedExecutor(200, MILLISECONDS),
               new BufferBudget(64 << 20, 64 << 20, /* heapBytes= */ 64 << 20).newShare());
       rows.add(List.of(buffer -> buffer.add(new byte[] {'k'}, new byte[0], new byte[9 << 20])));

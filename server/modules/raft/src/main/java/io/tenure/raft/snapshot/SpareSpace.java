@@ -32,6 +32,7 @@ public final class SpareSpace {
   private final LongSupplier nanoTime;
   private final BooleanSupplier tryToCheckpoint;
   private long checkedNanos;
+  private long checkpointedMerges;
 
   // Only the node's reclaiming thread uses the rest.
   private RocksTable.Reclaimed last = new RocksTable.Reclaimed(0, 0, 0);
@@ -55,6 +56,11 @@ public final class SpareSpace {
 
   /** To be called a few times a second, by one thread. The work is done on others. */
   public void tick(RocksTable table) {
+    // The next merge may need the space of the files that the last one has replaced.
+    long merges = table.merges();
+    if (merges != checkpointedMerges && table.isDiskTight() && tryToCheckpoint.getAsBoolean()) {
+      checkpointedMerges = merges;
+    }
     if (nanoTime.getAsLong() - checkedNanos >= CHECK_EVERY_NANOS) {
       checkedNanos = nanoTime.getAsLong();
       table.reclaim(nanoTime, this::checkpointIfWorthwhile);

@@ -29,6 +29,8 @@ final class Keepers {
 
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(30);
 
+  private static final Duration FREEING_DELAY = Duration.ofMillis(100);
+
   /** Longer than a neighbour's turn may compute. It does not count towards a turn's time limit. */
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(6);
 
@@ -41,6 +43,7 @@ final class Keepers {
     private final Queue<Long> dropped = new ConcurrentLinkedQueue<>();
 
     private final AtomicBoolean isCheckDue = new AtomicBoolean();
+    private final AtomicBoolean isFreeingDue = new AtomicBoolean();
 
     /** As of the latest choice of a process. */
     private long bytes;
@@ -48,6 +51,7 @@ final class Keepers {
     private Keeper(Worker worker) {
       this.worker = worker;
       worker.dedicateToKeptInstances();
+      KeptMemory.OF_THIS_HOST.watch(worker);
     }
 
     private boolean isFull() {
@@ -100,6 +104,26 @@ final class Keepers {
         CompletableFuture.delayedExecutor(
                 IDLE_LIMIT.toMillis(), TimeUnit.MILLISECONDS, Workers.STARTER)
             .execute(() -> closeIfUnused(this));
+      }
+      if (isFreeingDue.compareAndSet(false, true)) {
+        CompletableFuture.delayedExecutor(
+                FREEING_DELAY.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+            .execute(this::freeEnded);
+      }
+    }
+
+    /** A full process gets no new instance, so it may have no next turn to bring it the drops. */
+    private void freeEnded() {
+      turn.lock();
+      try {
+        isFreeingDue.set(false);
+        if (worker.residentBytes() >= FULL_BYTES && !tryToClose(this)) {
+          sendDrops();
+        }
+      } catch (IOException _) {
+        worker.close();
+      } finally {
+        turn.unlock();
       }
     }
   }
@@ -158,11 +182,18 @@ final class Keepers {
         .orElse(null);
   }
 
-  private synchronized void closeIfUnused(Keeper keeper) {
+  private void closeIfUnused(Keeper keeper) {
     keeper.isCheckDue.set(false);
-    if (keeper.instances.get() == 0) {
-      all.remove(keeper);
-      keeper.worker.close();
+    var _ = tryToClose(keeper);
+  }
+
+  /** Returns false instead if it has an instance. */
+  private synchronized boolean tryToClose(Keeper keeper) {
+    if (keeper.instances.get() > 0) {
+      return false;
     }
+    all.remove(keeper);
+    keeper.worker.close();
+    return true;
   }
 }

@@ -3,11 +3,9 @@ package io.tenure.runtime.script;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import com.sun.management.OperatingSystemMXBean;
 import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.Limits;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -66,9 +64,8 @@ record NodeProgram(String node, ByteString code, int keptMib) {
 
   /** Such a process may hold a quarter of the machine's memory, from 1 to 4 GiB. */
   NodeProgram forKeptInstances() {
-    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     return new NodeProgram(
-        node, code, Math.clamp((system.getTotalMemorySize() >> 20) / 4, 1024, 4096));
+        node, code, Math.clamp((KeptMemory.MACHINE_BYTES >> 20) / 4, 1024, 4096));
   }
 
   /** Throws an {@link ApplicationException} if this machine has no Node that will do. */

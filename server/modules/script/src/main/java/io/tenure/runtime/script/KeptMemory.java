@@ -1,0 +1,71 @@
+package io.tenure.runtime.script;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Limits what the processes of kept instances hold together, over all bundles, by ending the
+ * largest. Any thread may use this.
+ */
+final class KeptMemory {
+  private static final Logger LOG = LoggerFactory.getLogger(KeptMemory.class);
+  private static final Duration CHECK_EVERY = Duration.ofMillis(250);
+
+  static final long MACHINE_BYTES =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+
+  static final KeptMemory OF_THIS_HOST = new KeptMemory(Math.max(1L << 30, MACHINE_BYTES / 2));
+
+  private record Held(Worker worker, long bytes) {}
+
+  private final long mostBytes;
+  private final List<Worker> workers = new ArrayList<>();
+
+  KeptMemory(long mostBytes) {
+    this.mostBytes = mostBytes;
+  }
+
+  synchronized void watch(Worker worker) {
+    workers.add(worker);
+    if (workers.size() == 1) {
+      checkLater();
+    }
+  }
+
+  private void checkLater() {
+    CompletableFuture.delayedExecutor(
+            CHECK_EVERY.toMillis(), TimeUnit.MILLISECONDS, Workers.STARTER)
+        .execute(this::check);
+  }
+
+  private synchronized void check() {
+    workers.removeIf(worker -> !worker.isUsable());
+    if (!workers.isEmpty()) {
+      checkLater();
+    }
+    List<Held> smallestFirst =
+        workers.stream()
+            .map(worker -> new Held(worker, worker.residentBytes()))
+            .sorted(Comparator.comparingLong(Held::bytes))
+            .toList();
+    long bytes = 0;
+    for (Held held : smallestFirst) {
+      bytes += held.bytes();
+      if (bytes > mostBytes) {
+        LOG.warn(
+            "Kept instances hold over {} MiB on this host. Ending a process of {} MiB with its own",
+            mostBytes >> 20,
+            held.bytes() >> 20);
+        held.worker().stop();
+      }
+    }
+  }
+}
