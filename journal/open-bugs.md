@@ -25,18 +25,16 @@ These give a wrong answer, or keep data that should be gone:
 | A kept instance's fields cannot be compared, and its handler answers a forgery with a status below 400. [The forgery uses up that key](kept-instances-and-keys.md) | Refuse with 400 or above | `KeptInstanceModelTest` |
 | A salvage [takes users' data for a record](bugs/search-takes-users-data-for-a-record.md) if the start of the last one is wiped out | Empty that disk | `RecordSearchTest` |
 | Work that 02eea3b8 left half done [can pay once more](named-calls.md), and [two kinds of first-format retry](old-keys.md) apply twice | Let such work finish before the upgrade | `NamingOldCallsTest`, `OldKeysTest` |
-| An added Java member [gets a wrong default](bugs/overridden-initializer-is-believed.md) if a constructor overrides a nonzero initializer from an argument of another name, or fills it | Write a migration | `JavaPlacesTest` |
 | An edited Java value without notes is read by Jackson, which can drop ignored members, and a part whose type is not declared becomes what its JSON looks like | Keep the notes, or export again | `ImportedFieldTest` |
-| [Edited values lose some further parts](bugs/edited-values-lose-more-parts.md), such as the order of an `EnumSet` | Change such values by a method | `EditedJavaValueTest` |
-| [Some erasing counts as a change](bugs/long-merge-step-counts-as-a-change.md) for `restore --type` and a repeated import | Restore objects by name | `third-fixes/long-merge-step-counts-as-a-change` |
 | By reading, a kept instance's turn is saved without unawaited work if a module [keeps a socket or a worker thread open](bugs/turn-is-saved-before-unreported-work.md) | Await all work | None |
-| `erase --id` purges again if its edge died just after ordering the purge | Check an erasure before the name is used again | `RepeatedErasureTest` |
-| An erased object's key stays as text [if it has 43 characters](bugs/erase-keeps-a-key-of-43-characters.md), if an early release stored it in quotes or capitals, or, by reading, if the object moves during its purge | Keep personal data out of keys | `ScrubTest` shows the first two |
-| `restore --object` compares no SQL migrations with the code, and no shapes during the upgrade. `dev` can misread what is first written during a deploy. Code that drops a migration and has exactly the former type passes for a rollback. Calls between objects have no recorded shape | Run `check-values` | None |
+| `erase --id` purges again if its edge died just after ordering the purge, and 128 purges have come since or the names differ | Check an erasure before the name is used again | None |
+| A copy of both feeds that passes over `withheld` [lacks objects](bugs/late-feed-deletes-living-objects.md) | Begin again at such a line | `ArchivePlacesTest` demands the member |
+| A constructor overrides an added member by reflection or through an interface, [which no deploy sees](bugs/overridden-initializer-is-believed.md) | Write a migration | None |
+| By reading, an erased object's key [stays as text](bugs/erase-keeps-a-key-of-43-characters.md) if the object moves during its purge | Keep personal data out of keys | None |
+| `restore --object` compares nothing with the code during the upgrade. `dev` can misread what is first written during a deploy. Code that drops a migration and has exactly the former type passes for a rollback. Calls between objects have no recorded shape | Run `check-values` | None |
 | A majority of wrong clocks misdates the history | Keep clocks right | `HistoryClockTest` |
 | Stores that are killed leave their last 2 s out of the archive | Take a backup | `ArchiverTest` |
-| A callee's kept answer [can outlast `--erase-within`](bugs/kept-answers-are-never-released.md) if a half-done callee is given up, or its caller's host dies | `erase` the callee | `SpentAnswersTest` shows the first |
-| `restore` and `export` unpack a jurisdiction's objects on the operator's machine | Run them within it | `DivergedCopyTest` |
+| A callee's kept answer [can outlast `--erase-within`](bugs/kept-answers-are-never-released.md) if its caller's host dies in the middle of an attempt, and that call is never made again | `erase` the callee | None |
 | By reading, `erase` does not know of a second copy from 0.3.0 that no host has ever tried to run | Call the object once | None |
 
 ## Crashes and security
@@ -48,8 +46,6 @@ These give a wrong answer, or keep data that should be gone:
 | A leak of memory in many small steps ends a host, and nothing is held back | Keep stores on nodes of their own | `QuarantineTest` |
 | An effect ends its host, and [others that were running are held back with it](holding-back.md#what-is-open) | They go on by themselves | `RunningCodeTest` |
 | Object code that keeps all file descriptors makes other code on its host fail | Restart the node | `hosts/leaked-descriptors-are-never-freed` |
-| `onPresence` and `onSocketClose` draw ids from the secret that 0.3.0 exposed | Do not rely on such ids as secrets | `RenewedIdSecretTest` |
-| Thousands of turns wait for large answers of other objects, and [their host runs out of memory](bugs/answers-to-calls-end-the-callers-node.md) | Limit such callers | `limits/answers-to-calls-end-the-callers-node` |
 | On macOS, SQL that is called from very deep recursion can end the JVM | Run hosts on Linux | None |
 | A token that may only read [stores a name's home and lease](bugs/reader-fills-the-stores-disks.md#what-is-open) by opening a socket on an unused name, if the type overrides `onConnect` or `onPresence`. On other types it sees no presence until the name is in use | Limit readers' scopes to names that exist | `ReadersSocketTest` |
 | An object converts a client's large, deep `Json` to a recursive type that has `@JsonTypeInfo`. That [can fill the heap](bugs/nested-variants-exhaust-the-heap.md#what-is-open) and quarantine it, if each name comes last | Declare the parameter with that type, or use a sealed type without the annotation | `NestedArgumentsTest` |
@@ -62,14 +58,8 @@ None of these loses a write or gives a wrong answer.
 
 | What you would see | What to do | Test |
 |---|---|---|
-| Far more clients than a host can serve call a method that calls many objects, and [none succeeds](bugs/overload-of-calling-turns-serves-nobody.md) | Set `--max-rate-per-caller` | `limits/overload-of-calling-turns-serves-nobody` |
-| Tens of thousands of senders to one receiver hold up their hosts | Send to several | `limits/many-senders-to-one-receiver-hold-up-their-hosts` |
-| Reads get slower with each entry that a turn or a queue has removed | Take entries in pages | `limits/turn-that-takes-entries-one-by-one-is-quarantined`, `limits/queue-slows-with-every-entry-that-has-passed` |
-| Kept rooms end each other below their limits, and tldraw's rooms do not survive photos | Give hosts more heap | `connect/kept-rooms-end-each-other-below-their-limits`, `connect/tldraw-room-loops-on-a-pasted-photo`, `connect/tldraw-room-with-ten-photos-never-opens-again` |
-| At full size on overloaded machines, an object of a frozen region [took no write for 13.4 s](full-size-again.md#the-answers). A frozen host's objects came back more slowly than under 0.4.0 there, which may be a regression | Leave [room](../docs/sizing.md) | None. It was seen on 97 machines |
-| A node is stopped [7 to 9 s after a leader's loss](bugs/stop-just-after-7-s-of-a-loss-strands-shards.md), and shards wait for the lost one | Wait 10 s before such a stop | `SilentVotersTest` |
-| Hosts that are [all equally late](bugs/equally-late-hosts-give-all-objects-to-one.md) give their objects to one of them | Leave [room](../docs/sizing.md) | `RespiteTest` |
-| For a replica that is stuck on a running node, `--repair-after` starts afresh with each leading coordinator | Drain that node | None |
+| Far more clients than a host can serve call a method that calls many objects. [For 10 s none succeeds](bugs/overload-of-calling-turns-serves-nobody.md) | Set `--max-rate-per-caller` | None |
+| At full size on overloaded machines, a frozen region's lead went to an overloaded store, and an object [took no write for 13.4 s](bugs/heirs-give-up-at-a-slow-leader.md). Only 5.6 s of that are mended, on an inferred cause | Leave [room](../docs/sizing.md) | None. It was seen on 97 machines |
 | A region is lost at peak. Its last objects are back after 7 to 8 s, and [after more than 10 s](../BENCHMARKS.md#this-release) if the survivors' machine also loses a tenth of its cores | Leave [room](../docs/sizing.md) | None. `./tenure bench peak-region-loss` shows it |
 | Sites restart together on a machine that is short of cores. Calls through them [waited 10 to 12 s](gateways.md#a-testers-runs), probably since their code is still cold | Restart sites a few at a time | The check from outside, with `--layout gateways` |
 | A [leading store](slow-leaders.md) that is only somewhat slower than its peers keeps its work. So does such a [host](slow-hosts.md) if it is its region's only one, or only its costly methods are behind | Drain it | None |
@@ -132,13 +122,12 @@ None of these loses a write or gives a wrong answer.
 | A client [blames its clock](bugs/client-blames-its-clock-for-a-long-stream.md) for a repeated stream | Use a plain HTTP client | `programs/client-blames-its-clock-for-a-long-stream` |
 | A constructor's timer that writes [fails an async read](bugs/constructors-interval-fails-a-read.md) | Call another method first | `module-timers.test.ts` |
 | A streamed response stays open while its effect's `onEffect` keeps throwing | Mend the hook | None |
-| [A busy room stays at a late gateway](bugs/busy-room-stays-at-a-late-gateway.md) | Drain that gateway | `late-hosts/busy-room-stays-at-a-late-gateway` |
+| A room with raw sockets or `sendTo` [stays at a late gateway](bugs/busy-room-stays-at-a-late-gateway.md) | Drain that gateway | `late-hosts/busy-room-stays-at-a-late-gateway` |
 | A restore, and a move or backup of very small rows, [run at only 16 to 31 MiB/s](pipelined-transfer.md#what-limits-the-rate) on four or five shared cores | Allow for that time | None |
 | One object's messages need [over 10 s to reach 100,000 others](alarms.md#loads-set-the-pace-of-a-fan-out) | Send from several objects | `OutboxBacklogTest` |
 | While its shares keep moving and code keeps being deployed, an object [may follow its callers minutes late](outside-runs.md#the-first-crossed-runs-and-replays) | [Move it](../docs/moves.md) yourself | `RemoteCallersTest` |
 | While most of a cluster's nodes are drained at once, some calls [wait for seconds](../BENCHMARKS.md). The cause is not known | Shrink at a quiet time | None. `./tenure bench growth` shows it |
 | A cluster that runs TypeScript, and is saturated from its start, [refuses some writes](../docs/typescript.md#speed) as overloaded, where one that runs Java refuses none | Retry under the same key | None |
-| A TypeScript object queries 15 MB of text beyond Latin-1, or 500,000 rows, on a heap of 512 MiB. It [gets 500, and is quarantined](bugs/one-query-of-plain-text-quarantines-its-object.md) | Read in pages, or give hosts more heap | `ScriptOutcomesTest` |
 | A Java handler that answers with 15 MB on a crowded heap of under 512 MiB [may get 500](bugs/hosts-copies-quarantine-an-object.md#what-is-open) | Give hosts more heap | None |
 | A turn that calls one SQL object many times [can save up to 22.25 MiB](bugs/erasing-lets-a-callee-exceed-its-limit.md) there, in place of being refused at 16 | Do not rely on it | `SqlErasingCalleeTest` |
 | While 1,024 effects compute on one host, [no other starts there](bugs/busy-effects-stop-all-others.md) until one of them ends | Add hosts, or let long computations sleep now and then | `AllCarriersTakenTest` |
