@@ -9,7 +9,10 @@ const VALUES = 800, PER_SECOND = +process.env.PER_SECOND || 32, OVERWRITES = 400
 
 check(async () => {
   const disks = [...'abc'].map(id => `${tmp}/${id}`);
-  for (const disk of disks) fs.mkdirSync(disk), execFileSync('mount', ['-t', 'tmpfs', '-o', 'size=800m', 'tmpfs', disk]);
+  for (const disk of disks) {
+    fs.mkdirSync(disk);
+    execFileSync('mount', ['-t', 'tmpfs', '-o', 'size=800m', 'tmpfs', disk]);
+  }
   process.on('exit', () => { spawnSync('umount', ['-l', ...disks]); fs.rmSync(tmp, { recursive: true, force: true }); });
   const free = () => `${disks.map(disk => fs.statfsSync(disk)).map(it => it.bavail * it.bsize >> 20).join(', ')} MiB are free`;
   const { a } = await Cluster.start(THREE_NODES, { flags: ['--warm-up=false', '--checkpoint-bytes', `${16 << 20}`, ...process.env.ONE ? ['--partitions', '1'] : []] });

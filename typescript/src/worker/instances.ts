@@ -46,7 +46,12 @@ export const lastingInstances = new Map<string, Kept>();
 
 export function dropLastingInstances(numbers: string[]): void {
   for (const number of numbers) {
-    lastingInstances.get(number)?.owner.timers!.dropAll();
+    const ended = lastingInstances.get(number);
+    if (ended) {
+      ended.owner.timers!.dropAll();
+      // Its last turn still refers to this record.
+      Reflect.deleteProperty(ended, "instance");
+    }
     lastingInstances.delete(number);
   }
   collectEndedInstances();

@@ -331,6 +331,9 @@ function finish(run: Run): void {
   // A module may hold a cache, a lock or a queue that only the timer would have released.
   reportEnd(run, hasLeftTimer || leftovers.hasLeftSomethingOpen() || turn.isTorn || isBloated());
   turn.isOver = true;
+  // The run stays on the stack while the process waits, and its instance may end meanwhile.
+  turn.beforeMethod = undefined;
+  delete run.fieldsBefore;
   startNext();
 }
 

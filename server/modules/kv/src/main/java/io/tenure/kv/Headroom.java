@@ -26,10 +26,17 @@ import org.slf4j.LoggerFactory;
 final class Headroom {
   private static final Logger LOG = LoggerFactory.getLogger(Headroom.class);
 
+  /** For the logs and the buffers, until a checkpoint has let go of the merged files. */
+  static final long SPARE_BYTES = 256 << 20;
+
   /** Of a table, for its dead rows to be worth a merge, and for its growth to be worth a survey. */
   private static final double LEAST_SHARE = 0.1;
 
   private static final long LEAST_BYTES = 4 << 20;
+
+  /** A merge for which all writes wait needs little to spare, and there may be no later chance. */
+  private static final long LEAST_SLACK_BYTES = (16 << 20) - SPARE_BYTES;
+
   private static final long PAUSE_NANOS = Duration.ofMillis(50).toNanos();
 
   /** One open table. */
@@ -77,7 +84,7 @@ final class Headroom {
       return roomToMerge(bytes - deadBytes);
     }
 
-    /** Negative if the disk has no room for its merge. */
+    /** The free space beyond what its merge should have. */
     private long slackBytes() {
       return freeBytesAt.applyAsLong(folder) - neededBytes();
     }
@@ -162,13 +169,13 @@ final class Headroom {
       return Optional.empty();
     }
     return accounts.stream()
-        .filter(it -> it.isMuch(it.deadBytes) && it.slackBytes() >= 0)
+        .filter(it -> it.isMuch(it.deadBytes) && it.slackBytes() >= LEAST_SLACK_BYTES)
         .max(comparingDouble(it -> (double) it.deadBytes / it.bytes));
   }
 
   /** The other half is for the logs, which grow as much. */
   private void limitWritesFor(Account account) {
-    mostBytes = allBytes() + Math.max(0, account.slackBytes() / 2);
+    mostBytes = allBytes() + Math.max(0, account.slackBytes() - LEAST_SLACK_BYTES) / 2;
   }
 
   private long allBytes() {
@@ -177,6 +184,6 @@ final class Headroom {
 
   /** A survey is only an estimate. */
   private static long roomToMerge(long liveBytes) {
-    return liveBytes + liveBytes / 8 + Merger.SPARE_DISK_BYTES;
+    return liveBytes + liveBytes / 8 + SPARE_BYTES;
   }
 }

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HeadroomTest {
   private static final int LIVE_BYTES = 20 << 20;
-  private static final long SMALL_DISK_BYTES = Merger.SPARE_DISK_BYTES + 4 * LIVE_BYTES;
+  private static final long SMALL_DISK_BYTES = Headroom.SPARE_BYTES + 4 * LIVE_BYTES;
   private static final int RUNS_PER_COPY = 5;
 
   private final Random random = new Random(1);
@@ -53,7 +53,7 @@ class HeadroomTest {
       int part = run % RUNS_PER_COPY;
       merger.pace(() -> writeRun(part, rowBytes));
       assertThat(SMALL_DISK_BYTES - database.lastingBytes())
-          .isGreaterThan(Merger.SPARE_DISK_BYTES + LIVE_BYTES);
+          .isGreaterThan(Headroom.SPARE_BYTES + LIVE_BYTES);
     }
 
     assertThat(database.merges()).isBetween(2L, 8L);
@@ -90,6 +90,7 @@ class HeadroomTest {
 
   @Test
   void makingRoomIsSlow_writesWaitWhileThereIsStillRoom() {
+    long diskBytes = 5 * LIVE_BYTES;
     var mayGoOn = new CompletableFuture<Void>();
     var isHeld = new CompletableFuture<Void>();
     open(
@@ -113,15 +114,14 @@ class HeadroomTest {
         Thread.ofPlatform()
             .start(
                 () -> {
-                  for (int run = 0; run < 2 * RUNS_PER_COPY; run++) {
+                  for (int run = 0; run < 3 * RUNS_PER_COPY; run++) {
                     int part = run % RUNS_PER_COPY;
                     merger.pace(() -> writeRun(part, 65_536));
                   }
                 });
     try {
       await().until(() -> writer.getState() == Thread.State.TIMED_WAITING || !writer.isAlive());
-      assertThat(SMALL_DISK_BYTES - database.lastingBytes())
-          .isGreaterThan(Merger.SPARE_DISK_BYTES + LIVE_BYTES);
+      assertThat(diskBytes - database.lastingBytes()).isGreaterThan(3 * LIVE_BYTES / 2);
     } finally {
       mayGoOn.complete(null);
     }

@@ -7,6 +7,7 @@ import io.tenure.raft.snapshot.CheckpointFiles;
 import io.tenure.raft.snapshot.CheckpointFolder;
 import io.tenure.raft.snapshot.CheckpointSchedule;
 import io.tenure.raft.snapshot.LogRetention;
+import io.tenure.raft.snapshot.SpareSpace;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -53,7 +54,8 @@ public final class Checkpointer implements AutoCloseable {
     unmeasuredBytes += entryBytes;
     if (unmeasuredBytes >= MEASURE_DISK_EVERY_BYTES) {
       unmeasuredBytes = 0;
-      retention.noteFreeBytes(engine.context.folder().toFile().getUsableSpace());
+      retention.noteFreeBytes(
+          SpareSpace.bytesForPeers(engine.context.folder(), engine.applier.table()));
     }
   }
 

@@ -92,10 +92,24 @@ public final class SpareSpace {
     logMayHoldDeletedRows &= logBytes >= LEAST_BYTES;
     return owedCheckpoints > 0
         || (logMayHoldDeletedRows && logBytes > tableBytes)
-        || bytesOnlyInCheckpoints() + now.expiredBytes() >= Math.max(LEAST_BYTES, tableBytes / 10);
+        || bytesOnlyInCheckpoints(folder) + now.expiredBytes()
+            >= Math.max(LEAST_BYTES, tableBytes / 10);
   }
 
-  private long bytesOnlyInCheckpoints() throws IOException {
+  /**
+   * The free space that a replica may spend on log for its peers. On a tight disk, the merged files
+   * that it keeps for them count as spent. It waits for the disk.
+   */
+  public static long bytesForPeers(Path folder, RocksTable table) {
+    long freeBytes = folder.toFile().getUsableSpace();
+    try {
+      return freeBytes - (table.isDiskTight() ? bytesOnlyInCheckpoints(folder) : 0);
+    } catch (IOException _) {
+      return freeBytes; // A checkpoint has just been replaced, and those files went with it.
+    }
+  }
+
+  private static long bytesOnlyInCheckpoints(Path folder) throws IOException {
     Path table = folder.resolve("table");
     Predicate<Path> hasLeftTable =
         file -> holdsRows(file) && Files.notExists(table.resolve(file.getFileName()));
