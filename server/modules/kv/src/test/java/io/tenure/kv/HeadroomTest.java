@@ -93,8 +93,7 @@ class HeadroomTest {
     long diskBytes = 5 * LIVE_BYTES;
     var mayGoOn = new CompletableFuture<Void>();
     var isHeld = new CompletableFuture<Void>();
-    open(
-        SMALL_DISK_BYTES, work -> threads.add(Thread.ofPlatform().name("making-room").start(work)));
+    open(diskBytes, work -> threads.add(Thread.ofPlatform().name("making-room").start(work)));
     for (int run = 0; run < 2 * RUNS_PER_COPY + 1; run++) {
       writeRun(run % RUNS_PER_COPY, 65_536);
     }
