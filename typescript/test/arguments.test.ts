@@ -1,6 +1,6 @@
 import { execFileSync } from "node:child_process";
 import { expect, test } from "vitest";
-import { argumentsOf, Mismatch } from "../dist/worker/arguments.js";
+import { argumentOfHook, argumentsOf, Mismatch } from "../dist/worker/arguments.js";
 import { types } from "../dist/worker/registry.js";
 import { buildFrom, typeWith } from "./project.js";
 
@@ -138,3 +138,19 @@ test.each(["", "[other: string]: string | null | undefined"])(
     expect(read()).toStrictEqual({ value: [{}, { currency: null }] });
   },
 );
+
+test("onUndelivered gets the arguments as they were given, without the marks of absent members", async () => {
+  await readerOf([
+    ': ({ /** @ifAbsent "" */ memo?: string | null; /** @ifAbsent 1 */ count?: number } | null)[]',
+  ]);
+  const sent = { value: [{}, { memo: null }] };
+  const given = structuredClone(sent);
+  types.schemas.markAbsentMembers(types.method("a", "m0")!.arguments, sent);
+  const failure = { code: "rejected", detail: "no", data: "null" };
+  const report = { receiver: "a/x", name: "m0", input: JSON.stringify(sent), failure };
+
+  expect(argumentOfHook("onUndelivered", JSON.stringify(report))).toHaveProperty(
+    "arguments",
+    given,
+  );
+});

@@ -50,7 +50,7 @@ export class Misfit {
 export type UnknownMembers = "refuse" | "dropIfNull" | "keep";
 
 /** What becomes of an optional member that is absent, and has an `@ifAbsent`. */
-type AbsentMembers = "stayAbsent" | "getDefaults" | "becomeNull";
+type AbsentMembers = "stayAbsent" | "getDefaults" | "becomeNull" | "loseMarks";
 
 const BASE64 = /^[A-Za-z0-9+/]*={0,2}$/;
 
@@ -75,6 +75,11 @@ export class Schemas {
    */
   markAbsentMembers(schema: Schema, value: unknown): void {
     copyAddedNulls(new Reading(this, "becomeNull").read(schema, value, "dropIfNull", 0), value);
+  }
+
+  /** Gives a sender its own arguments back, without what {@link markAbsentMembers} has added. */
+  readReturned(schema: Schema, value: unknown): unknown {
+    return new Reading(this, "loseMarks").read(schema, value, "keep", 0);
   }
 
   resolve(schema: Schema): Schema {
@@ -203,7 +208,7 @@ class Reading {
     // The copy has each member as its own, so assigning to "__proto__" changes no prototype.
     const result = { ...value };
     const isMarked = (name: string) =>
-      this.absent === "getDefaults" &&
+      (this.absent === "getDefaults" || this.absent === "loseMarks") &&
       Object.hasOwn(properties, name) &&
       !Object.hasOwn(properties, name + ABSENT) &&
       value[name + ABSENT] === null;
@@ -213,7 +218,7 @@ class Reading {
         const isRequired = required.includes(name);
         const takesDefault = isRequired
           ? unknown === "dropIfNull"
-          : this.absent !== "stayAbsent" && "x-if-absent" in schema && !isMarked(name);
+          : this.#mindsDefaults() && "x-if-absent" in schema && !isMarked(name);
         const initial = takesDefault ? initialOf(schema, name) : undefined;
         if (initial !== undefined && !isRequired && this.absent === "becomeNull") {
           setMember(result, this.#takesNull(member) ? name + ABSENT : name, null);
@@ -251,6 +256,10 @@ class Reading {
       }
     }
     return result;
+  }
+
+  #mindsDefaults(): boolean {
+    return this.absent === "getDefaults" || this.absent === "becomeNull";
   }
 
   #takesNull(schema: Schema): boolean {

@@ -111,7 +111,7 @@ function undeliveredIn(report: Report): Undelivered {
   const type = report.receiver.slice(0, slash);
   let sent = parseJson(report.input);
   try {
-    sent = types.schemas.readResult(types.method(type, report.name)?.arguments ?? {}, sent);
+    sent = types.schemas.readReturned(types.method(type, report.name)?.arguments ?? {}, sent);
   } catch {
     // That may be why it has come back. The hook gets the arguments as plain JSON then.
   }
