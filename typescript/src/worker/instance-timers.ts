@@ -12,6 +12,9 @@ export const TIMER = "timer()";
 /** As in Node, which takes any other delay for 1. */
 const LONGEST_MILLIS = 2 ** 31 - 1;
 
+/** A turn may await a postponed timer after all, while a module keeps Node's loop going. */
+const LONGEST_POSTPONEMENT_MILLIS = 2000;
+
 /** They lie above Node's own, since code may clear a timer by its number. */
 let lastNumber = 2 ** 48;
 
@@ -21,6 +24,8 @@ const waiting = new Map<number, Timer>();
 export class Timer {
   readonly number = ++lastNumber;
   isCleared = false;
+  /** A turn that has ended has left it to the host. */
+  wasLeft = false;
   realTimer: NodeJS.Timeout | undefined;
   #hasRef = true;
 
@@ -29,7 +34,14 @@ export class Timer {
     readonly callback: () => unknown,
     readonly delayMillis: number,
     readonly repeats: boolean,
+    /** The function as it was given, which `callback` calls. */
+    private readonly code: unknown,
   ) {}
+
+  /** Whether both wait equally long for the same code, as the timers of one debounce do. */
+  isLike(other: Timer): boolean {
+    return this.delayMillis === other.delayMillis && String(this.code) === String(other.code);
+  }
 
   ref(): this {
     this.#hasRef = true;
@@ -75,6 +87,8 @@ export class InstanceTimers {
   #isAwaiting = false;
   /** The turn that has constructed the instance can await these too. */
   readonly #ofConstructor = new Set<Timer>();
+  /** These have fallen due within a reader's turn, where they could not write. */
+  readonly #postponed = new Set<Timer>();
 
   start(timer: Timer): void {
     waiting.set(timer.number, timer);
@@ -147,13 +161,42 @@ export class InstanceTimers {
   /** Its method has returned, so each timer that is left waits for a turn of its own. */
   endAwaiting(): void {
     this.#isAwaiting = false;
+    this.#postponed.clear();
     this.#changed.forEach(disarm);
     this.#ofConstructor.forEach(disarm);
   }
 
   #arm(timer: Timer): void {
     disarm(timer);
-    timer.realTimer = real.setTimeout(() => this.run(timer.number), timer.delayMillis);
+    this.#postponed.delete(timer);
+    timer.realTimer = real.setTimeout(() => this.#fallDue(timer), timer.delayMillis);
+  }
+
+  /** A timer like one of an earlier turn may save a writer's edits, which a reader's turn cannot. */
+  #fallDue(timer: Timer): void {
+    const run = () => this.run(timer.number);
+    const isLikeIt = (other: Timer) =>
+      other.wasLeft && !this.#ofConstructor.has(other) && other.isLike(timer);
+    if (turns.getStore()?.isReaders() && [...this.#all, ...this.#changed].some(isLikeIt)) {
+      this.#postponed.add(timer);
+      timer.realTimer = real.setTimeout(run, LONGEST_POSTPONEMENT_MILLIS).unref();
+    } else {
+      run();
+    }
+  }
+
+  /** The running turn has nothing else to wait for. Returns false if no timer was postponed. */
+  resumePostponed(): boolean {
+    // What it awaits was set after any timer that it has merely left behind.
+    const [timer] = [...this.#postponed]
+      .filter((it) => this.#all.has(it))
+      .sort((one, other) => other.number - one.number);
+    if (timer) {
+      disarm(timer);
+      this.#postponed.delete(timer);
+      timer.realTimer = real.setTimeout(() => this.run(timer.number));
+    }
+    return timer !== undefined;
   }
 
   /** The turn is ending, and the host takes its timers over. Their delays count from now. */
@@ -166,6 +209,7 @@ export class InstanceTimers {
     this.#ofConstructor.clear();
     for (const timer of changed) {
       if (this.#all.has(timer)) {
+        timer.wasLeft = true;
         turn.tell("setTimer", timer.number, timer.delayMillis);
       } else {
         turn.tell("clearTimer", timer.number);
@@ -202,7 +246,7 @@ export function replaceTimerFunctions(): void {
       }
       const delayMillis = name === "setImmediate" ? 0 : delayIn(rest.shift());
       const run = (): unknown => callback.apply(timer, rest);
-      const timer: Timer = new Timer(timers, run, delayMillis, name === "setInterval");
+      const timer: Timer = new Timer(timers, run, delayMillis, name === "setInterval", callback);
       timers.start(timer);
       return timer;
     });

@@ -56,7 +56,7 @@ export function serveTurns(): void {
 function endStuckTurn(): void {
   if (running!.hasReturned) {
     close(running!);
-  } else {
+  } else if (!turns.run(running!.turn, () => running!.turn.owner.timers?.resumePostponed())) {
     fail(running!, new Violation("the method awaits something that can never happen"));
   }
 }

@@ -26,8 +26,9 @@ const MOST_HELD_BYTES = 256 * 1024;
 /** The host treats the list of open raw sockets as a field of this name. */
 const OPEN_SOCKETS = "s";
 
-/** An input that is no field. */
+/** Inputs that are no fields. */
 const WATCH_FIELDS = "!";
+const FROM_READER = "?";
 
 /** How long code may go on catching its run's failure, as a loop that retries a call does. */
 export const MOST_MILLIS_AFTER_FAILURE = 200;
@@ -88,6 +89,11 @@ export class Turn {
   /** Whether the host has to know if the method changes its instance's plain fields. */
   watchesFields(): boolean {
     return this.#texts.has(WATCH_FIELDS);
+  }
+
+  /** Whether it is that of a raw message whose token may only read. */
+  isReaders(): boolean {
+    return this.#texts.has(FROM_READER);
   }
 
   /** The inputs of the object's next turn, if this one is saved. */

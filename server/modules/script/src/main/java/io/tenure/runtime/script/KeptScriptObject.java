@@ -18,6 +18,9 @@ final class KeptScriptObject extends ScriptObject {
   /** It comes as one more input, which the worker in an earlier release's bundle passes over. */
   private static final String WATCH_FIELDS = "!";
 
+  /** Likewise. */
+  private static final String FROM_READER = "?";
+
   /** By the numbers that the worker has given them. */
   final Timers<Long> timers;
 
@@ -63,6 +66,9 @@ final class KeptScriptObject extends ScriptObject {
     start.add(name()).add(number).add(fields().inputs());
     if (state().watchesFields()) {
       start.add(WATCH_FIELDS).add("");
+    }
+    if (arguments.reading() == Arguments.Reading.RAW_FROM_READER) {
+      start.add(FROM_READER).add("");
     }
     Keepers.Keeper own = keeper != null ? keeper : settle(type().keepers.assign());
     if (own == null || !own.take()) {
