@@ -61,6 +61,8 @@ export function useEvents<Event>(
     // New parameters take a new socket, which must also bring the events between the two.
     const goesOn = last.current?.of === same && last.current.parameters !== parameters;
     const former = goesOn ? last.current?.subscription : undefined;
+    // Messages are not kept, so those between the two are lost.
+    let hasMissedMessages = goesOn;
     const subscription = same.subscribe({
       after: former?.seq,
       generation: former?.generation,
@@ -68,6 +70,12 @@ export function useEvents<Event>(
       onEvent: (event, seq) => latest.current.onEvent(event, seq),
       onMessage: (data) => latest.current.onMessage?.(data),
       onMissedMessages: () => latest.current.onMissedMessages?.(),
+      onConnection: (edge) => {
+        if (edge !== null && hasMissedMessages) {
+          hasMissedMessages = false;
+          latest.current.onMissedMessages?.();
+        }
+      },
       onReset: latest.current.onReset && ((seq) => latest.current.onReset?.(seq)),
     });
     last.current = { of: same, parameters, subscription };

@@ -143,3 +143,29 @@ for (const [code, detail, isRepeated] of [
     await until(() => page.textContent === `lobby: ${isRepeated ? "loaded" : code}`);
   });
 }
+
+test("useEvents tells of missed messages once new parameters have replaced its socket", async (t) => {
+  const heard = [];
+  let tab = "one";
+  const { sockets, show } = await render(t, (chat) =>
+    useEvents(chat, () => {}, {
+      parameters: { tab },
+      onMessage: (data) => heard.push(data),
+      onMissedMessages: () => heard.push("missed"),
+    }),
+  );
+  async function hearOn(index, data) {
+    await until(() => sockets.length > index);
+    sockets[index].send({ t: "message", data });
+    await until(() => heard.includes(data));
+  }
+
+  await hearOn(0, "first");
+  tab = "two";
+  show("lobby");
+  await hearOn(1, "second");
+  show("attic");
+  await hearOn(2, "third");
+
+  assert.deepEqual(heard, ["first", "missed", "second", "third"]);
+});
