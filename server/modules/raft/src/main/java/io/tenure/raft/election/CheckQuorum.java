@@ -3,6 +3,7 @@ package io.tenure.raft.election;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Whether a leader still hears from a quorum. It counts from when an answer came. To count from
@@ -24,19 +25,31 @@ public final class CheckQuorum {
   private long listeningSinceNanos;
   private long tickedNanos;
 
+  /** The end of the latest stall, or before the first one a moment before the election. */
+  private long resumedNanos;
+
   public CheckQuorum(String self, long electionNanos, long electedNanos) {
     this.timeoutNanos = ELECTION_TIMEOUTS * electionNanos;
     this.stallNanos = timeoutNanos / 4;
     this.self = self;
     this.listeningSinceNanos = electedNanos;
     this.tickedNanos = electedNanos;
+    this.resumedNanos = electedNanos - 1;
   }
 
-  /** After a late tick the silence may be our own, with the answers still waiting to be read. */
+  /**
+   * After a late tick the silence may be our own, with the answers still waiting to be read. So it
+   * counts afresh, but only once. Each further stall counts as an ordinary tick, or a leader that
+   * keeps stalling would never find that it is deaf.
+   */
   public void tick(long nowNanos) {
     if (nowNanos - tickedNanos > stallNanos) {
-      heardNanos.clear();
-      listeningSinceNanos = nowNanos;
+      long excusedNanos = nowNanos - tickedNanos - stallNanos / 3;
+      LongUnaryOperator excuse =
+          since -> since - resumedNanos > 0 ? nowNanos : since + excusedNanos;
+      heardNanos.replaceAll((_, since) -> excuse.applyAsLong(since));
+      listeningSinceNanos = excuse.applyAsLong(listeningSinceNanos);
+      resumedNanos = nowNanos;
     }
     tickedNanos = nowNanos;
   }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.wire.Timeouts;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckQuorumTest {
   private static final long SECOND = 1_000_000_000;
@@ -37,6 +39,32 @@ class CheckQuorumTest {
     assertThat(checkQuorum.hasLost(List.of("a", "c", "d"), 23 * SECOND)).isTrue();
     assertThat(checkQuorum.hasLost(List.of("b", "c", "d"), 23 * SECOND)).isTrue();
     assertThat(checkQuorum.hasLost(VOTERS, 23 * SECOND + 1)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLeaderHearsNobodyAndKeepsPausing_itStillGivesUp(boolean hasEverHeard) {
+    if (hasEverHeard) {
+      checkQuorum.heard("b", 10 * SECOND + 1);
+    }
+
+    for (int second = 11; second <= 25; second++) {
+      checkQuorum.tick(second * SECOND);
+    }
+
+    assertThat(checkQuorum.hasLost(VOTERS, 25 * SECOND)).isTrue();
+  }
+
+  @Test
+  void theLeaderKeepsPausingForLong_andHearsAFollowerNowAndThen_itStays() {
+    for (int pause = 1; pause <= 100; pause++) {
+      long nowNanos = (10 + 5L * pause) * SECOND;
+      checkQuorum.tick(nowNanos);
+      assertThat(checkQuorum.hasLost(VOTERS, nowNanos)).isFalse();
+      if (pause % 10 == 0) {
+        checkQuorum.heard("b", nowNanos + 1);
+      }
+    }
   }
 
   @Test
