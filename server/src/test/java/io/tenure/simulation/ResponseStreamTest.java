@@ -49,6 +49,12 @@ class ResponseStreamTest {
 
     private final Cell<Long> jobs = cell("jobs", 0L);
 
+    private final Cell<Boolean> isJammed = cell("isJammed", false);
+
+    public void jam(boolean is) {
+      isJammed.set(is);
+    }
+
     public String print() {
       return streamOf(startEffect(new Print()), "text/plain").streamedEffect().orElseThrow();
     }
@@ -63,6 +69,9 @@ class ResponseStreamTest {
 
     @Override
     protected void onEffect(EffectResult result) {
+      if (isJammed.get()) {
+        throw new IllegalStateException("the paper is jammed");
+      }
       count();
     }
   }
@@ -204,6 +213,31 @@ class ResponseStreamTest {
     world.runFor(1000);
 
     assertThat(pieces).extracting(Piece::sequel).containsExactly(Sequel.BREAK);
+  }
+
+  @Test
+  void onEffectKeepsThrowing_theResponseIsBrokenOff() {
+    credit(seat, 100);
+    bench.call(X, "jam", Map.of("is", true));
+
+    runEffect(host -> host.write(ByteString.copyFromUtf8("text")).isDone());
+    world.runFor(25_000);
+
+    assertThat(receivedBytes()).isEqualTo(4);
+    assertThat(pieces.getLast().sequel()).isEqualTo(Sequel.BREAK);
+  }
+
+  @Test
+  void onEffectThrowsForAMoment_theResponseEndsProperly() {
+    credit(seat, 100);
+    bench.call(X, "jam", Map.of("is", true));
+
+    runEffect(host -> host.write(ByteString.copyFromUtf8("text")).isDone());
+    world.runFor(2000);
+    bench.call(X, "jam", Map.of("is", false));
+    world.runFor(10_000);
+
+    assertThat(pieces.getLast().sequel()).isEqualTo(Sequel.END);
   }
 
   private void holdCommits(boolean areHeld) {

@@ -172,6 +172,7 @@ final class EffectRunner {
     private final Backoff backoff =
         new Backoff(outbox.context, Duration.ofSeconds(1), Duration.ofMinutes(1));
     private int attempts;
+    private int failuresOfHook;
     private boolean hasFailedInHook;
     boolean isCancelled;
 
@@ -277,6 +278,10 @@ final class EffectRunner {
     }
 
     private boolean keepsResult(int resultBytes) {
+      if (++failuresOfHook == EffectRun.MAX_ATTEMPTS) {
+        // The hook is tried without end, and the response's reader cannot wait for that.
+        withStream(stream -> stream.finish(Sequel.BREAK));
+      }
       if (isCancelled || !results.isWorthDropping(resultBytes)) {
         return true;
       }
