@@ -680,6 +680,7 @@ components:
       description: With the header Tenure-Handled, whatever the handler answered. Otherwise a problem, as for a call.
       headers:
         Tenure-Handled: {schema: {type: boolean}}
+        Tenure-Status: {schema: {type: integer}, description: "The handler's 407, which a request with Sec-Fetch-Mode gets as 403."}
       content:
         "*/*": {}
     Problem:

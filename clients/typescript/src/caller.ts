@@ -98,7 +98,7 @@ export class Caller {
       : await this.#sendOnce(path, { method, headers, body: await content.arrayBuffer() }, options);
     return response.status === 0
       ? response
-      : withTextHeaders(new Response(body.byteLength > 0 ? body : null, response));
+      : withTextHeaders(new Response(body.byteLength > 0 ? body : null, headOf(response)));
   }
 
   /** Sends a write under one key, so that it takes effect at most once. */
@@ -110,7 +110,7 @@ export class Caller {
       return ending;
     }
     let { problem } = ending;
-    if (options.key === undefined && blamesTheClock(problem)) {
+    if (options.key === undefined && blamesTheClock(ending)) {
       this.#makeKey = randomKey;
       problem = { ...problem, detail: `${problem.detail}; is this machine's clock behind?` };
     }
@@ -210,6 +210,12 @@ export class Caller {
   }
 }
 
+/** An edge sends a handler's 407 in a header, since `fetch` would take it for a network error. */
+function headOf(response: Response): ResponseInit {
+  const status = response.headers.get("tenure-status");
+  return status === null ? response : { status: Number(status), headers: response.headers };
+}
+
 function homeHeader({ home }: CallOptions): Record<string, string> {
   return home === undefined ? {} : { "Tenure-Home": home };
 }
@@ -250,7 +256,7 @@ function blamesTheEdge(problem: Problem): boolean {
   return problem.retryable && !["overloaded", "unauthenticated"].includes(problem.code);
 }
 
-/** A key that was made a moment ago is out of date only if this machine's clock is wrong. */
-function blamesTheClock(problem: Problem): boolean {
-  return problem.code === "key_expired";
+/** A new key that no attempt can have used is out of date only if this machine's clock is wrong. */
+function blamesTheClock({ problem, wasEachAttemptRefused }: Exclude<Ending, Answer>): boolean {
+  return problem.code === "key_expired" && wasEachAttemptRefused;
 }

@@ -174,6 +174,21 @@ test("a wrong clock makes the client change to keys without a time, but not the 
   assert.doesNotMatch(edge.requests[2].key, UUID_V7);
 });
 
+for (const [why, ...answers] of [
+  ["a lost answer", hangUp, problem(422, "key_expired", "no")],
+  ["a request that was applied", problem(422, "key_expired", "unknown")],
+]) {
+  test(`a key that has expired after ${why} is not blamed on the clock`, async (t) => {
+    const edge = await scriptedEdge(t, ...answers, ok(1));
+    const counter = counterAt(edge.url);
+
+    await assert.rejects(counter.call("add"), { code: "key_expired" });
+    await counter.call("add");
+
+    assert.match(edge.requests.at(-1).key, UUID_V7);
+  });
+}
+
 test("a read is a GET, whose failure is a refusal even after a lost answer", async (t) => {
   const edge = await scriptedEdge(t, hangUp, problem(405, "not_read_only", "no"));
   const args = { text: "a+b c", limit: 2, tags: ["x"], absent: undefined };
@@ -291,11 +306,15 @@ test("a handler's compressed body is unpacked, as by any fetch", async (t) => {
   assert.equal(response.headers.get("content-encoding"), "gzip");
 });
 
-test("a handler's 407 is returned_expectedToFail", async (t) => {
-  const answer = (status) => (it) => it.writeHead(status, { "Tenure-Handled": "true" }).end();
-  const edge = await scriptedEdge(t, answer(407), answer(204));
+test("a handler's 407, which an edge sends in a header, is returned", async (t) => {
+  const headers = { "Tenure-Handled": "true", "Tenure-Status": "407", "X-Realm": "a" };
+  const edge = await scriptedEdge(t, (it) => it.writeHead(403, headers).end("who?"));
 
   const response = await counterAt(edge.url).fetch("/");
 
-  assert.equal(response.status, 204, "the 407 counts as no answer, so the request is repeated");
+  assert.deepEqual(
+    [response.status, response.headers.get("x-realm"), await response.text()],
+    [407, "a", "who?"],
+  );
+  assert.equal(edge.requests[0].headers["sec-fetch-mode"], "cors", "the edge goes by this");
 });

@@ -537,7 +537,7 @@ var Caller = class {
     const content = form ?? request;
     const path = url.pathname + url.search;
     const { response, body } = ["GET", "HEAD"].includes(method) ? answerIn(await this.#send(path, { method, headers }, options)) : await this.#sendOnce(path, { method, headers, body: await content.arrayBuffer() }, options);
-    return response.status === 0 ? response : withTextHeaders(new Response(body.byteLength > 0 ? body : null, response));
+    return response.status === 0 ? response : withTextHeaders(new Response(body.byteLength > 0 ? body : null, headOf(response)));
   }
   /** Sends a write under one key, so that it takes effect at most once. */
   async #sendOnce(path, init, options) {
@@ -548,7 +548,7 @@ var Caller = class {
       return ending;
     }
     let { problem } = ending;
-    if (options.key === void 0 && blamesTheClock(problem)) {
+    if (options.key === void 0 && blamesTheClock(ending)) {
       this.#makeKey = randomKey;
       problem = { ...problem, detail: `${problem.detail}; is this machine's clock behind?` };
     }
@@ -625,6 +625,10 @@ var Caller = class {
     return { problem: ABORTED, mayHaveApplied, wasEachAttemptRefused };
   }
 };
+function headOf(response) {
+  const status = response.headers.get("tenure-status");
+  return status === null ? response : { status: Number(status), headers: response.headers };
+}
 function homeHeader({ home }) {
   return home === void 0 ? {} : { "Tenure-Home": home };
 }
@@ -652,8 +656,8 @@ function isStringThatMayBeJson(json) {
 function blamesTheEdge(problem) {
   return problem.retryable && !["overloaded", "unauthenticated"].includes(problem.code);
 }
-function blamesTheClock(problem) {
-  return problem.code === "key_expired";
+function blamesTheClock({ problem, wasEachAttemptRefused }) {
+  return problem.code === "key_expired" && wasEachAttemptRefused;
 }
 
 // src/edges.ts

@@ -52,7 +52,7 @@ final class Caller {
       return ending.answer;
     }
     Problem problem = ending.problem.forEveryCopy();
-    if (usesClock && blamesTheClock(problem)) {
+    if (usesClock && blamesTheClock(ending)) {
       isClockWrong = true;
       problem = problem.withAdvice("is this machine's clock behind?");
     }
@@ -70,9 +70,9 @@ final class Caller {
     return answerIn(send(request, target, options.timeout())).text();
   }
 
-  /** A key that was made a moment ago is out of date only if this machine's clock is wrong. */
-  private static boolean blamesTheClock(Problem problem) {
-    return problem.code().equals("key_expired");
+  /** A new key that no attempt can have used is out of date only if this clock is wrong. */
+  private static boolean blamesTheClock(Ending ending) {
+    return ending.problem.code().equals("key_expired") && ending.wasEachAttemptRefused;
   }
 
   /** Overload is usually the object's, and would only follow the client to the next edge. */

@@ -378,6 +378,18 @@ class CallsTest {
   }
 
   @Test
+  void keyExpiresAfterAnAttemptThatMayHaveApplied_laterKeysStillCarryATime() throws IOException {
+    ScriptedEdge edge =
+        edge(problem(504, "timeout", "unknown", 0), problem(422, "key_expired", "no", 0), ok("1"));
+    Ledger ledger = objectAt(edge.url()).as(Ledger.class);
+
+    assertThatThrownBy(() -> ledger.add(1)).hasMessageNotContaining("clock");
+    assertThat(ledger.add(1)).isOne();
+
+    assertThat(UUID.fromString(edge.requests.getLast().key()).version()).isEqualTo(7);
+  }
+
+  @Test
   void methodReturnsAFuture_itDoesNotBlockAndItsResultIsTyped() throws IOException {
     var mayAnswer = new CompletableFuture<Void>();
     ScriptedEdge edge =

@@ -27,6 +27,7 @@ record WebResponses(
     HttpConnection client,
     String object,
     boolean isHttp10,
+    boolean isByFetch,
     String lastEventId,
     AccessToken token,
     CallerInfo caller) {
@@ -58,10 +59,19 @@ record WebResponses(
   }
 
   private void send(WebAnswer answer, Result result, AccessControl access) {
+    var status = HttpResponseStatus.valueOf(answer.getStatus());
+    // Fetch would turn this status into a network error, which shows nothing of the response.
+    boolean isInHeader =
+        isByFetch && status.equals(HttpResponseStatus.PROXY_AUTHENTICATION_REQUIRED);
     var lines =
-        new StringBuilder("HTTP/1.1 " + HttpResponseStatus.valueOf(answer.getStatus()) + "\r\n");
+        new StringBuilder(
+            "HTTP/1.1 " + (isInHeader ? HttpResponseStatus.FORBIDDEN : status) + "\r\n");
     lines.append(OWN_LINES);
     Set<String> names = new LinkedHashSet<>(Set.of("tenure-handled"));
+    if (isInHeader) {
+      names.add("tenure-status");
+      lines.append("Tenure-Status: ").append(status.code()).append("\r\n");
+    }
     for (WebHeader header : answer.getHeadersList()) {
       names.add(header.getName());
       lines.append(header.getName()).append(": ");

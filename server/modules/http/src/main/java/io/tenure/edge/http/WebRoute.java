@@ -115,6 +115,7 @@ record WebRoute(Lane edge, AccessControl access, OriginPolicy origins, HttpConne
             client,
             object,
             request.protocolVersion().equals(HttpVersion.HTTP_1_0),
+            headers.contains("Sec-Fetch-Mode"),
             headers.get("Last-Event-ID", ""),
             token,
             caller);
