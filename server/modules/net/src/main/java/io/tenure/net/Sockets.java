@@ -165,7 +165,7 @@ public final class Sockets {
   }
 
   /** Since the connection began. All are 0 where the kernel does not tell. */
-  static PacketCounts packetCounts(Channel channel) {
+  public static PacketCounts packetCounts(Channel channel) {
     if (!(channel instanceof EpollSocketChannel) || !channel.isActive()) {
       return PacketCounts.NONE;
     }

@@ -205,7 +205,7 @@ final class ConnectionTimeouts {
       long before = unsentAtLastExpiry;
       ChannelOutboundBuffer buffer = channel.unsafe().outboundBuffer();
       unsentAtLastExpiry =
-          buffer == null ? 0 : buffer.totalPendingWriteBytes() - buffer.currentProgress();
+          buffer == null ? 0 : buffer.totalPendingWriteBytes() - Uptake.markOf(channel);
       return unsentAtLastExpiry != before;
     }
   }

@@ -54,6 +54,11 @@ final class StreamChannel extends AbstractChannel {
     return isOpen && !requests.awaitsAnswer() && requests.holding.isIdle();
   }
 
+  /** Whether the client allows its stream to send more. */
+  boolean hasWindow() {
+    return stream != null && stream.window.bytes() > 0 && streams.window.bytes() > 0;
+  }
+
   /** The client has made room. */
   void resume() {
     ((StreamUnsafe) unsafe()).resume();

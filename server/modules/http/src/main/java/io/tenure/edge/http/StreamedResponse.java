@@ -51,6 +51,7 @@ abstract sealed class StreamedResponse implements Subscriber
   private boolean isFlushDue;
   private long backlogBytes;
   private int stalledTicks;
+  private long uptake;
 
   StreamedResponse(HttpConnection client, EncodedResponse head, boolean isHttp10) {
     this.client = client;
@@ -99,6 +100,11 @@ abstract sealed class StreamedResponse implements Subscriber
   abstract void drain();
 
   private void ticked() {
+    long before = uptake;
+    uptake = Uptake.markOf(channel);
+    if (uptake != before) {
+      stalledTicks = 0;
+    }
     if (backlogBytes > 0 && ++stalledTicks > MOST_STALLED_TICKS) {
       breakOff();
     } else {
