@@ -1,6 +1,7 @@
 package io.tenure.simulation;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Site s is 10 ms from region a. Site t is nearest to c, which is out of its way to b. */
 class GatewaysTest {
@@ -245,6 +247,40 @@ class GatewaysTest {
     assertThat(gatewaysOfOneWrite(site, "tape/x")).isNotEmpty().doesNotContain(gateway.id());
     assertThat(socket.position).isOne();
     assertThat(sentIf(it -> it.message() instanceof Carried)).noneMatch(it -> isFrom(gateway, it));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theGatewayIsLateAndARoomAlwaysHasOpenCalls_itLeavesToo_andItsCallsApplyOnceInOrder(
+      boolean isSecondChoice) {
+    SimSocket socket = join("tape/x");
+    IntStream.range(0, isSecondChoice ? 75 : 0).forEach(_ -> stallGatewayInEachFifthOfASecond(100));
+    SimNode late = network.nodes.get(gatewaysOfOneWrite(site, "tape/other").getFirst());
+    marks = 0;
+    List<Code> codes = new ArrayList<>();
+    for (int i = 0; i < 3000; i++) {
+      String method = i % 3 == 0 ? "read" : "append";
+      world.after(
+          MILLISECONDS.toNanos(10L * i),
+          () -> {
+            ByteString arguments = method.equals("append") ? nextMark() : ByteString.EMPTY;
+            socket.seat.call(method, arguments, "", result -> codes.add(result.code()));
+          });
+    }
+
+    IntStream.range(0, 100).forEach(_ -> stallInEachFifthOfASecond(late, 100));
+    sent.clear();
+    IntStream.range(0, 60).forEach(_ -> stallInEachFifthOfASecond(late, 100));
+
+    assertThat(sentIf(it -> isFrom(site, it) && it.message() instanceof Carried))
+        .filteredOn(
+            it -> messagesIn((Carried) it.message()).stream().anyMatch(Call.class::isInstance))
+        .map(it -> it.to().node())
+        .isNotEmpty()
+        .doesNotContain(late.id());
+    assertThat(codes).hasSize(3000).containsOnly(Code.OK);
+    assertThat(socket.marks.values())
+        .containsExactlyElementsOf(LongStream.rangeClosed(1, 2000).boxed().toList());
   }
 
   @Test
