@@ -18,6 +18,8 @@ A hold needs evidence that the code was running as its host died. That evidence 
 | The same after a crash, by a signal from `-XX:OnError` | It was built, and failed in three runs of three: the second host died. The crashed thread was inside the JVM, and probably kept the others at a safepoint |
 | After a failover, announce each first run to a peer | Not built. It learns nothing from the first death, so it either costs three hosts or holds back objects on the evidence of one kill. It would also slow every failover |
 | A sleeping shell that sends a table from shared memory | It was built in `21e4e8eb`, and taken out again. A shell cannot speak TLS, so whoever could alter the traffic could have an object held |
+| Have the witness read its host's exit status in `/proc`, which tells a `halt` from a kill | Only measured: a small child that waited for its input to close read the status in 20 runs of 20. It races the parent that reaps the host, and the status does not say whose code halted, so all that ran would be held after one death. It would cover only a `halt` by reflection, since the kernel's limit on memory sends the same signal as an operator |
+| Suspect untried code however long it has run | Not built. Two kills within one slow turn, or any two during a long effect, would hold back innocent code |
 | A second JVM that watches the first | It was chosen for every kind of end. It starts with its host, since it would otherwise race the failover |
 
 ## The design
