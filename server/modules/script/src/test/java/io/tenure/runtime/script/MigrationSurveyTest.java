@@ -23,6 +23,20 @@ class MigrationSurveyTest {
     }
   }
 
+  /** A survey starts a process, and an import asks for the migrations of each type in turn. */
+  @Test
+  void theMigrationsAreAskedForAgain_theBundleIsNotSurveyedAgain()
+      throws IOException, InterruptedException {
+    var application = Application.load(List.of(Projects.build("../typescript/test/ledger")));
+    try {
+      var first = application.migrations().getFirst();
+
+      assertThat(application.migrations().getFirst()).isSameAs(first);
+    } finally {
+      application.retireScripts();
+    }
+  }
+
   @Test
   void aConstructorParsesItsName_itsMigrationsAreFoundAllTheSame()
       throws IOException, InterruptedException {
