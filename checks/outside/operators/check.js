@@ -1,5 +1,5 @@
 // Judges a record: node check.js FOLDER [EXAMPLES]. Numbers are those of an earlier list of promises, and not of PROMISES.md.
-const fs = require('fs');
+const fs = require('fs'), { causesIn } = require('./causes'), { judgeFeatures } = require('./features');
 const hash = text => { let h = 0; for (let i = 0; i < text.length; i++) h = Math.imul(h, 31) + text.charCodeAt(i) | 0; return h; };
 const push = (map, key, value) => (map.get(key) ?? map.set(key, []).get(key)).push(value);
 const group = (list, key) => { const map = new Map(); for (const it of list) push(map, key(it), it); return map; };
@@ -26,6 +26,7 @@ function judge(lines) {
   const count = (what, n = 1) => counts[what] = (counts[what] ?? 0) + n;
   for (const call of lines.filter(l => l.k === 'op')) (function walk(op, parent) { const it = { ...op, parent, call }; ops.set(op.id, it); op.kids.forEach(kid => walk(kid, it)); })(call.op);
   cuts.reduce((old, from, i) => generation(lines.slice(from, cuts[i + 1]), old, lines[from].backup), undefined);
+  judgeFeatures(lines.slice(0, cuts[1]), (promises, what, about) => push(breaches, `[PROMISES.md ${promises}] ${what}`, about), count);
   return { breaches, notes, counts, options };
 
   function generation(lines, old, backup) {
@@ -165,9 +166,10 @@ function judge(lines) {
     }
     const socks = new Map(of('sock').map(s => [s.sid, s])), frames = group(of('frame'), f => f.sid), events = new Map(), closes = new Map(of('closed').map(l => [l.sid, l]));
     const bySocket = group([...of('try'), ...of('read')].filter(t => t.sid), t => t.sid);
+    const hasCause = causesIn(lines), roomAnswers = group(of('read').filter(r => r.to.startsWith('jr/') && r.kind !== 'peek'), r => r.to);
     for (const [sid, s] of socks) {
       const list = books.get(s.to), end = closes.get(sid);
-      let last, isOther = false;
+      let last, isOther = false, isWarned = false;
       count('sockets');
       for (const { f, t } of list ? frames.get(sid) ?? [] : []) {
         if (f.t === 'hello') {
@@ -195,7 +197,9 @@ function judge(lines) {
         } else if (f.t === 'message') { push(seen, s.to, { ...f.data, t0: s.t, t1: t, kind: 'sendTo', sid }); if (s.told) bad('25', 'sendTo came twice', s); s.told = true; }
         // Only rooms use sendTo, so only their sockets can be told that they may have missed one.
         else if (f.t !== 'missed' || !s.to.startsWith('jr/')) bad('23 24', `an unexpected frame (${f.t})`, { s, f, t });
+        else { isWarned = true; count('missed frames'); if (!hasCause(t, roomAnswers.get(s.to) ?? [])) bad('25', 'a room told a socket of missed messages for no cause', { s, t }); }
       }
+      if (s.to.startsWith('jr/') && last !== undefined && end?.atEnd && s.t < end.t - 5000 && !s.told && !isWarned) bad('25', 'sendTo was lost without a missed frame', s);
       delete s.told;
       if (end?.atEnd && end.code === -1 && list && !(last >= finals.get(s.to).state.e) && s.t < end.t - 5000) bad('22 23', 'a socket never got the last events', { s, last, state: finals.get(s.to).state });
       if (end && ![-1, 0, 1012].includes(end.code)) note(`a socket closed with ${end.code}`, { s, end });

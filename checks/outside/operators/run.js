@@ -1,12 +1,14 @@
 // Runs a cluster under load and faults, writes OUT/record.jsonl, and has check.js judge it. See README.md.
 const fs = require('fs'), path = require('path'), { parseArgs } = require('util'), { spawnSync } = require('child_process');
 const { now, sleep, until, dice, each, request, secrets, shorten } = require('./wire'), { Cluster } = require('./cluster'), { Load } = require('./load'), { faults, operators } = require('./faults');
+const { runFeatures } = require('./features');
 const DEFAULTS = { seed: 1, out: '', releases: '', port: 10000, seconds: 180, rate: 150, objects: 60, trees: 0.4, pad: 100000, layout: 'together', regions: 'abc', rtt: 'a-b=12,a-c=24,b-c=40',
-  types: 'jc,js,jp,tc,ts', window: 3600, shards: 2, cores: 2, heap: '1g', warm: false, jvm: '-XX:TieredStopAtLevel=1', pace: 1, restore: 20, keep: '', tokens: '', tls: '', quiet: '', generations: 1, heavy: 0, skew: '',
+  types: 'jc,js,jp,tc,ts', window: 3600, shards: 2, cores: 2, heap: '1g', warm: false, jvm: '-XX:TieredStopAtLevel=1', pace: 1, restore: 20, keep: '', tokens: '', tls: '', quiet: '', generations: 1, heavy: 0, skew: '', features: '',
   faults: 'kill,freeze,stutter,isolate,partial,half,flap,resets,old,empty,lastcopy,all,term,rolling,lossterm,restartkill,flood,grow,shrink,freezemost,crashloop,termall,longloss,lose,storm',
   operators: 'move,move,shares,delete,list,inspect,letters,deploy,backup,setback,rules' };
 const o = parseArgs({ options: { ...Object.fromEntries(Object.entries(DEFAULTS).map(([k, v]) => [k, { type: 'string', default: `${v}` }])), flag: { type: 'string', multiple: true, default: [] } } }).values;
 fs.mkdirSync(o.out, { recursive: true });
+if (o.features.includes('imports')) o.flag.push(`--archive=${o.out}/archive`);
 if (o.tokens) for (const name of ['jwt', 'admin']) fs.writeFileSync(`${o.out}/${name}`, secrets[name] = require('crypto').randomBytes(32).toString('hex'));
 const file = fs.createWriteStream(`${o.out}/record.jsonl`), began = now(), say = text => console.log(`${((now() - began) / 1000).toFixed(0).padStart(4)} s ${text}`);
 const record = line => file.write(`${JSON.stringify(line, shorten)}\n`);
@@ -17,6 +19,7 @@ async function phase(c, load, seconds, names, backups, prepare) {
   await prepare?.();
   await sleep(6000);
   const jobs = names.map(async name => { while (load.running) await work[name](); });
+  if (!c.gen) jobs.push(runFeatures(o, load, record, dice(o.seed * 19)));
   for (let end = now() + seconds * 1000, queue = []; now() < end;) {
     if (!queue.length) queue = d.shuffle(c.gen ? ['stutter', 'kill'] : o.faults.split(','));
     const name = queue.pop();

@@ -1,0 +1,2 @@
+@io.tenure.api.KeepsInstance
+public final class Dk extends Deed {}
