@@ -727,3 +727,16 @@ The check now owes service as soon as P5's own conditions hold, whatever `/ready
 
 `--pin --cores 2 --rate 1200 --faults known` at adae9137 **kept every promise that it exercised,** with 691,410 requests. The longest owed wait was 6.9 s, in `all-killed:503`. The longest of any kind was 22.4 s in that fault, which keeps one node down for its first 9.5 s.
 It had ten cores of its own beside other work. The hypervisor took 0.1% of their time, and 3.8% in the worst five seconds. The other three commands have not run on this code.
+
+## The run with operators, with its features
+
+These had `--features deeds,rooms,imports,whispers --tokens 1 --rate 30 --objects 20 --restore 0`, and five cores that builds and simulations also used, on a busy machine.
+
+| Further options | Verdict |
+|---|---|
+| `--seed 1 --seconds 150 --operators move,shares,deploy --faults calm,kill,stutter,isolate,resets,term,half,empty` | **Not judged.** Its first import never ended, and blocked a deploy, so the run was stopped. That was [a bug](bugs/import-hangs-and-blocks-deploys-beside-typescript-sql.md) |
+| The same, after that fix | Kept, through seven faults and six deploys. It had 13,127 writes of the usual load, 689 unnamed and 647 named independent calls, 223 webhooks, three erasures and six imported objects. All 124 gaps in the sockets' messages had their `missed` frames |
+
+`spoil.js` caught all 36 new ways of spoiling the second record. It missed the old one for listings, of which that run had none.
+
+While faults follow each other closely, nearly any `missed` frame has one within the 10 s before it. So a frame without a cause can show only in a calm stretch.

@@ -21,6 +21,17 @@ The product is unchanged. The old workload now runs 101 seeds, and their medians
 
 A first replacement allowed a mean of 240 with hiccups. Its second reader refused that, and proposed the median. One very bad seed would still go unnoticed.
 
+## Why a third of the seeds were late
+
+Each seed draws its hosts' idle time from 100 ms, a second and a minute. In the third that draw 100 ms, a hiccup that holds up the leader's reading leaves the object idle for that long, so its host releases it. The next tick then needs a wake-up, a claim and a read, and ten ticks are late in place of two. A trace of seed 12 shows the release. The default is a minute or more, so this is no bug of the product.
+
+| Late ticks, in seeds 1 to 101, with hiccups and an idle time of a minute | Median | Most | Seeds with 120 or more |
+|---|--:|--:|--:|
+| Quick turns, no lost entries | 25 | 46 | 0 |
+| One turn in fifty takes up to 300 ms, and entries are lost | 88 | 176 | 7 |
+
+So `…everySeedMakesUpItsTicks_andFewAreLate` holds each seed of the first row to the old bound. With the drawn idle times, seeds 5 and 12 break it, with 193 and 281. In the second row the slow turns alone come near the bound, so those runs are still judged by their median.
+
 ## What is open
 
 We did not find why one lost entry makes several ticks late. `commitsTakeLongerThanATick…` still has that bound for one seed.

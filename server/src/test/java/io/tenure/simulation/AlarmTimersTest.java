@@ -23,6 +23,7 @@ class AlarmTimersTest {
   private static final int TICK_MILLIS = 50;
   private static final int SEEDS = 8;
   private static final int SEEDS_WITH_HICCUPS = 101;
+  private static final Duration USUAL_IDLE_TIME = Duration.ofMinutes(1);
 
   /**
    * Here the shard's leader is in the farthest region, so its readings are 75 ms old on arrival.
@@ -95,7 +96,13 @@ class AlarmTimersTest {
 
   /** A slow turn or a lost entry would make ticks late, however good the timers are. */
   private List<Long> lateMillisAfterPlainCrash(long seed, boolean hasHiccups) {
+    return lateMillisAfterPlainCrash(seed, hasHiccups, /* idleRelease= */ null);
+  }
+
+  private List<Long> lateMillisAfterPlainCrash(
+      long seed, boolean hasHiccups, Duration idleRelease) {
     bench = new Workbench(seed, Game.class);
+    bench.cluster.idleRelease = idleRelease;
     bench.cluster.network.hasHiccups = hasHiccups;
     bench.cluster.fixedTurnNanos = 2_000_000;
     bench.cluster.groups.forEach(group -> group.dropsWork = false);
@@ -122,7 +129,26 @@ class AlarmTimersTest {
     assertThat(lateTicks).isLessThan(120 * SEEDS);
   }
 
-  /** A third of all seeds have too many late ticks, and any one look may meet a hiccup. */
+  /**
+   * Hosts keep idle objects as long as by default, and turns are quick, so no seed has an excuse.
+   */
+  @Test
+  void ownerCrashesAmidHiccups_everySeedMakesUpItsTicks_andFewAreLate() {
+    for (int seed = 1; seed <= SEEDS_WITH_HICCUPS; seed++) {
+      List<Long> madeUp = lateMillisAfterPlainCrash(seed, /* hasHiccups= */ true, USUAL_IDLE_TIME);
+      List<Long> further = twoMinutesAfter(madeUp);
+
+      // The answer that has the ticks may itself meet a few hiccups.
+      long ticksDue = (bench.nowMillis() - startedMillis) / TICK_MILLIS;
+      assertThat(ticksDue - madeUp.size() - further.size()).as("seed %d", seed).isLessThan(30);
+      assertThat(countLate(further)).as("seed %d", seed).isLessThan(120);
+    }
+  }
+
+  /**
+   * Slow turns alone make about 90 ticks late. A third of the seeds also release an object that has
+   * been idle for 100 ms, which any hiccup can cause, and its ticks then wait for a wake-up.
+   */
   @Test
   void ownerCrashesAmidHiccupsOfTheNetworkToo_theMedianSeedKeepsTheSameBounds() {
     List<Long> madeUpTicks = new ArrayList<>();

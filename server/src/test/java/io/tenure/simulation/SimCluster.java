@@ -48,6 +48,7 @@ import io.tenure.wire.Outbox;
 import io.tenure.wire.RegistryCalls;
 import io.tenure.wire.Role;
 import io.tenure.wire.Site;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -108,6 +109,11 @@ final class SimCluster {
 
   /** How long each turn takes that starts from now on, or 0 to leave it to chance. */
   long fixedTurnNanos;
+
+  /**
+   * How long a host keeps an idle object, from its next start on. Null leaves it to the weather.
+   */
+  Duration idleRelease;
 
   /** What each host may hold. */
   long objectBytes = PLENTY_OF_BYTES;
@@ -407,7 +413,7 @@ final class SimCluster {
                       default -> otherTypes.apply(type).map(it -> watch(it, node));
                     }),
         turns,
-        IdleRelease.after(weather.idleRelease()),
+        IdleRelease.after(idleRelease == null ? weather.idleRelease() : idleRelease),
         new MemoryBudget(() -> objectBytes, () -> false, () -> false, HostBudgets.of(heapBytes)),
         lane,
         threads);
