@@ -173,13 +173,12 @@ function start(request: string[]): void {
 function construct({ turn, type, number }: Run): Kept {
   const { objectClass, description } = types.named(type)!;
   const [instance, hasUsedHost] = description.keepsInstance
-    ? noteLoweredFields(() => turn.construct(objectClass))
+    ? turn.owner.timers!.construct(turn, () => noteLoweredFields(() => turn.construct(objectClass)))
     : turn.construct(objectClass);
   requireKnownHooks(instance, description);
   const kept = { instance: instance as Kept["instance"], owner: turn.owner, number };
   if (description.keepsInstance) {
     lastingInstances.set(number, kept);
-    turn.owner.timers!.handOverThoseOfConstructor(turn);
   } else if (description.hasPlainFields || hasUsedHost) {
     instances.keep(type, kept);
   }
@@ -224,13 +223,13 @@ function closeOnceIdle(run: Run): void {
     close(run);
     return;
   }
-  const pause = leftovers.isLoopOtherwiseIdle() ? undefined : timers.callbackPaused();
-  if (pause) {
-    void pause.then(() => succeed(run));
-  } else {
-    moduleTimers.setAllAside();
-    run.hasReturned = leftovers.isLoopOtherwiseIdle();
-    if (!run.hasReturned) {
+  moduleTimers.setAllAside();
+  run.hasReturned = leftovers.isLoopOtherwiseIdle();
+  if (!run.hasReturned) {
+    const pause = timers.callbackPaused();
+    if (pause) {
+      void pause.then(() => succeed(run));
+    } else {
       close(run);
     }
   }

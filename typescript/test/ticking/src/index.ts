@@ -1,9 +1,12 @@
+import * as nodeTimers from "node:timers";
 import { createGzip } from "node:zlib";
 import { DurableObject, keepsInstance, readOnly, Rejected } from "tenure-objects";
 
 // As packages do that tidy their caches. It keeps Node's loop going for good.
 const awaitingTick: (() => void)[] = [];
 setInterval(() => awaitingTick.splice(0).forEach((resolve) => resolve()), 2);
+
+nodeTimers.setInterval(() => {}, 60_000);
 
 (function tidyAgain() {
   setTimeout(tidyAgain, 3);
@@ -41,6 +44,18 @@ export class Hasher extends DurableObject {
       }
     });
     setTimeout(() => this.leaveAHash(), 10);
+  }
+
+  #lock: Promise<unknown> = Promise.resolve();
+
+  hashAndTakeALockInATimer() {
+    setTimeout(async () => {
+      await crypto.subtle.digest("SHA-512", new Uint8Array(1));
+      await (this.#lock = this.#lock.then(async () => {
+        this.#halves.update((n) => n + 1);
+        await new Promise((resolve) => setTimeout(resolve, 300));
+      }));
+    }, 10);
   }
 
   @readOnly
@@ -112,6 +127,34 @@ export class ChainedGame extends DurableObject {
   async pause() {
     await new Promise((resolve) => setTimeout(resolve, 50));
     return this.#first !== undefined;
+  }
+}
+
+@keepsInstance()
+export class Engine extends DurableObject {
+  #loaded = WebAssembly.compile(LARGE_MODULE).then(() => setInterval(() => {}, 1000));
+
+  @readOnly
+  score() {
+    return 0;
+  }
+
+  @readOnly
+  async tickInARead() {
+    await this.#loaded;
+    setTimeout(() => {}, 1000);
+  }
+}
+
+@keepsInstance()
+export class SavingGame extends DurableObject {
+  #ticks = this.cell("ticks", 0);
+  #loop = setInterval(() => this.#ticks.update((n) => n + 1), 1);
+
+  @readOnly
+  async pause() {
+    await new Promise((resolve) => setTimeout(resolve, 50));
+    return this.#loop.hasRef();
   }
 }
 

@@ -8,7 +8,6 @@ import io.tenure.host.calls.legacy.PlainCalls;
 import io.tenure.host.turn.CallingTurns;
 import io.tenure.host.turn.Messaging;
 import io.tenure.host.turn.OutboxRows;
-import io.tenure.host.turn.RestartedTurns;
 import io.tenure.host.turn.Turn;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
@@ -137,7 +136,6 @@ public final class CallingTurn {
   private boolean hasSavedNotice;
   private boolean hasMistakenAWrite;
   private boolean callsIndependently;
-  private boolean calleeWantsKeys;
   private boolean hasAppliedPlainCall;
   private boolean hasTimeFromCallee;
 
@@ -281,12 +279,13 @@ public final class CallingTurn {
 
   /**
    * Whether an independent call of the open attempt, or of one of its callees, may have been
-   * applied. One that has only read, or has failed, does not count.
+   * applied. One that has only read, or has failed, does not count. Nor does a read that has timed
+   * out.
    */
   public boolean hasAppliedCalls() {
     return isOpen()
         && !transaction.getProgress().getKeyedCallsList().stream()
-            .allMatch(KeyedCall::getChangedNothing);
+            .allMatch(it -> it.getChangedNothing() || it.getSeemsToOnlyRead());
   }
 
   boolean hasChainedKeys() {
@@ -304,7 +303,9 @@ public final class CallingTurn {
   /** A run has been cut short at a call. Returns false if the host has no room for it to wait. */
   public boolean tryToWait() {
     if (!isOpen()) {
-      place = messaging.callingTurns.tryToAdmit(request.kind(), !origin.hasAge() && !wasAdmitted);
+      int depth = origin.hasAge() ? origin.getWaitingCount() + 1 : 0;
+      int bytes = journal.wanted().arguments().size();
+      place = messaging.callingTurns.tryToAdmit(request.kind(), depth, wasAdmitted, bytes);
       if (place == null) {
         return false;
       }
@@ -365,10 +366,6 @@ public final class CallingTurn {
         request.earlierAttempt().getMayHaveChangedOthers() || hasAppliedPlainCall);
     if (isRoot()) {
       admission.open(transaction);
-      RestartedTurns restarted = messaging.restartedTurns;
-      if (!restarted.isEmpty() && restarted.contains(activation.object(), retryKey())) {
-        noteThatCalleeWantsKeys();
-      }
     }
     long nowNanos = context.nanoTime();
     long leftNanos = Math.min(request.leftNanos(nowNanos), LONGEST_WAIT_NANOS);
@@ -377,16 +374,6 @@ public final class CallingTurn {
     long marginNanos =
         Math.min(leftNanos / 10, REPLY_NANOS) >> Math.min(origin.getWaitingCount(), Integer.SIZE);
     deadlineNanos = nowNanos + leftNanos - (origin.hasAge() ? marginNanos : 0);
-  }
-
-  private void noteThatCalleeWantsKeys() {
-    calleeWantsKeys = true;
-    callsIndependently = true;
-  }
-
-  /** Another sender of a guessable key has this one only once the first has saved its notice. */
-  private String retryKey() {
-    return request.independentKeys().getKey();
   }
 
   /** How the turn ends if its transaction has outgrown a limit. */
@@ -451,16 +438,16 @@ public final class CallingTurn {
             alarm.keyIn(turn, spareKey);
           }
         });
-    if (calleeWantsKeys) {
-      messaging.restartedTurns.add(activation.object(), retryKey());
-    }
   }
 
   /**
    * Makes the wanted call. The task runs when the turn can go on, unless the attempt is abandoned.
+   *
+   * @param mayNoticeLater whether a root can save its notice when a callee announces its call. If
+   *     not, that callee gets no keys, and has the turn start over
    */
-  public void callOut(Runnable resume) {
-    if (hasSavedNotice) {
+  public void callOut(boolean mayNoticeLater, Runnable resume) {
+    if (hasSavedNotice || (isRoot() && mayNoticeLater)) {
       transaction.setRootKeys(independentKeys());
     }
     if (request.hasRandomId()) {
@@ -610,6 +597,10 @@ public final class CallingTurn {
     boolean waits = call != null && callNumber.equals(question.getStep());
     if (waits && question.hasAnnounced()) {
       announced.announce(question.getAnnounced());
+      callsIndependently |= isRoot();
+      if (takeNeedForNotice()) {
+        saveNotice();
+      }
     }
     return waits && (!isRoot() || !question.hasAnnounced() || admits(question.getAnnounced()));
   }
@@ -668,7 +659,9 @@ public final class CallingTurn {
     }
     call = null;
     transaction.setProgress(
-        announced.moveInto(outgoing.progressAfter(transaction.getProgress(), reply)));
+        announced.moveInto(
+            outgoing.progressAfter(
+                transaction.getProgress(), reply, seemsToOnlyRead(journal.wanted()))));
     if (isAborted) {
       // The callee was refused a call, but its abort may have been lost.
       return;
@@ -676,9 +669,7 @@ public final class CallingTurn {
     if (!transaction.getProgress().getRefusal().isEmpty()) {
       refusal = refuse(transaction.getProgress().getRefusal());
     } else if (reply.getStatus() == Status.ABORTED) {
-      if (transaction.getProgress().getWantsRootKeys()) {
-        noteThatCalleeWantsKeys();
-      }
+      callsIndependently |= transaction.getProgress().getWantsRootKeys();
       isAborted = true;
     } else if (reply.getStatus() == Status.NOT_READ_ONLY
         && journal.wanted().isIndependent()
@@ -847,9 +838,6 @@ public final class CallingTurn {
     if (hasPreparedCallees()) {
       activation.decisions().announce(decision);
       messaging.transactions.increment();
-    }
-    if (calleeWantsKeys && outcome instanceof Outcome.Returned) {
-      messaging.restartedTurns.remove(activation.object(), retryKey());
     }
     CallProgress progress = transaction.getProgress();
     List<KeyedCall> spent = request.isSavedWork() ? spentCalls(outcome) : List.of();
