@@ -46,9 +46,6 @@ public final class ScriptBundle implements ScriptCode {
   private final EffectWorkers effects;
   private final Map<String, ScriptType> types = new TreeMap<>();
 
-  /** Null until they are asked for, since finding them starts a process. */
-  private List<DeclaredMigration> migrations;
-
   private ScriptBundle(Path file, JsonNode manifest, ByteString code, Environment environment) {
     if (manifest.path("protocol").asInt(0) != PROTOCOL) {
       throw new ApplicationException(file + " was built for a later release of Tenure");
@@ -123,14 +120,10 @@ public final class ScriptBundle implements ScriptCode {
   }
 
   @Override
-  public synchronized List<DeclaredMigration> migrations() {
-    if (migrations == null) {
-      migrations =
-          manifest.path("usesSql").asBoolean(false)
-              ? List.copyOf(MigrationSurvey.of(types.values(), program))
-              : List.of();
-    }
-    return migrations;
+  public List<DeclaredMigration> migrations() {
+    return manifest.path("usesSql").asBoolean(false)
+        ? MigrationSurvey.of(types.values(), program)
+        : List.of();
   }
 
   @Override
