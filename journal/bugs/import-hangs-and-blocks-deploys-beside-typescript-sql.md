@@ -6,7 +6,7 @@
 
 **Cause.** An import asks a host for the fields and migrations of all types. The host asked the application for its migrations once for each type, and each time a TypeScript bundle that uses SQL started a process and constructed all its types. On busy cores that outlasted the request. Each repeat of the request queued the same work on the one thread that also loads code. The question came after 0.4.0, so no release has the bug.
 
-**Fix.** An application keeps its migrations once it has found them. That was mended at the same time for [an erasure](erase-and-declaration-wait-for-each-other.md).
+**Fix.** An application keeps its migrations once it has found them.
 
 **Cost.** None.
 
