@@ -27,6 +27,7 @@ These give a wrong answer, or keep data that should be gone:
 | Work that 02eea3b8 left half done [can pay once more](named-calls.md), and [two kinds of first-format retry](old-keys.md) apply twice | Let such work finish before the upgrade | `NamingOldCallsTest`, `OldKeysTest` |
 | An edited Java value without notes is read by Jackson, which can drop ignored members, and a part whose type is not declared becomes what its JSON looks like | Keep the notes, or export again | `ImportedFieldTest` |
 | By reading, a kept instance's turn is saved without unawaited work if a module [keeps a socket or a worker thread open](bugs/turn-is-saved-before-unreported-work.md) | Await all work | None |
+| A reader's async message runs a timer that saves writers' edits, [and they are lost](bugs/readers-slow-message-drops-a-debounced-edit.md#what-is-open) | Set the timer after the last `await` | `instance-timers.test.ts` |
 | `erase --id` purges again if its edge died just after ordering the purge, and 128 purges have come since or the names differ | Check an erasure before the name is used again | None |
 | A copy of both feeds that passes over `withheld` [lacks objects](bugs/late-feed-deletes-living-objects.md) | Begin again at such a line | `ArchivePlacesTest` demands the member |
 | A constructor overrides an added member by reflection or through an interface, [which no deploy sees](bugs/overridden-initializer-is-believed.md) | Write a migration | None |
@@ -108,7 +109,6 @@ None of these loses a write or gives a wrong answer.
 | A burst of raw messages that change nothing, but go to other clients, [costs two commits](raw-sockets.md#what-else-was-considered). A failover or move closes the room's sockets until up to a minute after it | Reconnect | `RawSocketsTest` |
 | Our clients' `fetch` and `request` wait for the whole body of a [streamed response](../docs/http.md#streams) | Read it with a plain HTTP client | None |
 | Under heavy contention, a call [times out without any fault](bugs/call-between-busy-objects-times-out.md), behind transactions that wait or start again | Retry under the same key | `BankStormTest` |
-| The TypeScript client takes a handler's [status 407 for `unreachable`](bugs/handlers-407-counts-as-unreachable.md) | Answer 401 or 403 | `calls.test.js` |
 | Migrations that write over 32 MiB to an empty database, or outlast a turn there, [fail every new object](bugs/large-migration-shuts-out-new-objects.md#what-is-open) | Load such data in several turns | `SqlMigrationTest` |
 | A Yjs document [takes no offline edit](bugs/yjs-limits-on-deletions-and-offline-edits.md#what-is-open) of over 32 MiB | Copy the content into a new room | `YjsSocketTest` |
 | A deleted Yjs room [refuses every document](../docs/yjs.md#deleting-a-room) that shares a `clientID` with the deleted one, as one from the same prepared template does | Use another room name | `YjsSocketTest` |
@@ -118,10 +118,9 @@ None of these loses a write or gives a wrong answer.
 | A turn of over 1.5 s makes a transfer start again. Each transfer of 512 MiB [reads its source's whole table](splitting-in-rounds.md#what-is-left), so a shard with tens of GiB of small objects sheds them slowly | Grow before shards are that large | `TransferWaitsTest` |
 | A TypeScript turn that calls `openSockets()` [costs three times](../docs/raw-sockets.md#speed) as much as one that emits | Use `emit` where clients allow that | None |
 | A large direct message or raw broadcast goes to a gateway [once for each lane behind it](gateways.md#a-testers-runs). Beyond 128 MiB in all, that gateway's rooms subscribe again, and their raw sockets close | Emit large data as an event | None |
-| A steady, slow reader of a stream [is cut off](bugs/steady-slow-reader-of-a-stream-is-cut-off.md) | Read ahead | `programs/steady-slow-reader-of-a-stream-is-cut-off` |
-| A client [blames its clock](bugs/client-blames-its-clock-for-a-long-stream.md) for a repeated stream | Use a plain HTTP client | `programs/client-blames-its-clock-for-a-long-stream` |
 | A constructor's timer that writes [fails an async read](bugs/constructors-interval-fails-a-read.md) | Call another method first | `module-timers.test.ts` |
-| A streamed response stays open while its effect's `onEffect` keeps throwing | Mend the hook | None |
+| In the tldraw example, a tester's change to 22,000 records or more outlasted its turn, and was sent again until the room was quarantined. Nobody has tried to mend it | Change fewer at once | `kept/tldraw-change-of-many-records-quarantines-the-room` |
+| By arithmetic, `CoreProbe` takes a host's own flood for stolen time under a quota below 2/3 of a core, or from 1 to 4/3 | Give hosts whole cores | None |
 | A room with raw sockets or `sendTo` [stays at a late gateway](bugs/busy-room-stays-at-a-late-gateway.md) | Drain that gateway | `late-hosts/busy-room-stays-at-a-late-gateway` |
 | A restore, and a move or backup of very small rows, [run at only 16 to 31 MiB/s](pipelined-transfer.md#what-limits-the-rate) on four or five shared cores | Allow for that time | None |
 | One object's messages need [over 10 s to reach 100,000 others](alarms.md#loads-set-the-pace-of-a-fan-out) | Send from several objects | `OutboxBacklogTest` |
