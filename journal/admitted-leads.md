@@ -21,6 +21,6 @@
 | A transfer's sweep during a read of events causes a false reset | Cleared by reading. The sweep follows the transfer's commit, which raises the revision of the shard's share table. `ShardShares.unlessChanged` declines every read that began before that, and later ones are forwarded. An aborted arrival's events are not read, since its lease shows as arriving |
 | A malformed body gives 500 in TypeScript | [Fixed](bugs/malformed-body-fails-a-typescript-handler.md) |
 | `response.constructor` is not `Response` | [Fixed](bugs/responses-constructor-is-not-response.md) |
-| A handler's 407 is `unreachable` for the TypeScript client | [Open](bugs/handlers-407-counts-as-unreachable.md) |
+| A handler's 407 is `unreachable` for the TypeScript client | [Mended](bugs/handlers-407-counts-as-unreachable.md) |
 | That client unpacks a gzip body, and keeps `content-encoding` | Cleared. Every `fetch` does both, and the body arrives whole (`calls.test.js`). Which codings are unpacked depends on the runtime, so the client cannot always know when to drop the header |
 | S3's statuses 507 and 520 to 524 are not repeated | [Fixed](bugs/s3-statuses-of-a-full-store-or-a-proxy-are-final.md) |
