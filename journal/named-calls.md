@@ -48,7 +48,7 @@ An alarm got new keys with each throw, so [its named calls applied again](bugs/n
 | It keeps them once any attempt has sent a named call | A charge that is declined and audited would stand for good, although nothing was paid |
 | It saves each named call, and keeps its keys unless all of them have failed | Built |
 
-The same holds for [an unnamed call whose callee makes a named one](bugs/unnamed-callee-repeats-its-named-call.md).
+The same holds for [an unnamed call whose callee makes a named one](bugs/unnamed-callee-repeats-its-named-call.md). The alarm saves that call too, and strikes it out if the answer says that no named call below it may have been applied. [Barring named calls](bugs/barred-callee-books-twice.md) was tried first.
 
 ## A deploy that changes a name
 

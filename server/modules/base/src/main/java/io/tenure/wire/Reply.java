@@ -327,6 +327,10 @@ public final class Reply extends FlatMessage {
     return rare.getRefusalOfNames();
   }
 
+  public boolean getMayHaveAppliedNamedCall() {
+    return rare.getMayHaveAppliedNamedCall();
+  }
+
   /** It is as small as a reply until a rare field is set. */
   public static final class Builder extends FlatMessage.Builder<Builder> {
     private long id;
@@ -472,6 +476,10 @@ public final class Reply extends FlatMessage {
 
     public String getRefusalOfNames() {
       return rare == null ? "" : rare.getRefusalOfNames();
+    }
+
+    public boolean getMayHaveAppliedNamedCall() {
+      return rare != null && rare.getMayHaveAppliedNamedCall();
     }
 
     public boolean getHasOutlivedKey() {
@@ -641,6 +649,11 @@ public final class Reply extends FlatMessage {
 
     public Builder setAgeClockMillis(long value) {
       rare().setAgeClockMillis(value);
+      return this;
+    }
+
+    public Builder setMayHaveAppliedNamedCall(boolean value) {
+      rare().setMayHaveAppliedNamedCall(value);
       return this;
     }
 

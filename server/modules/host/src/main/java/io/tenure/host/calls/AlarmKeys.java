@@ -1,55 +1,68 @@
 package io.tenure.host.calls;
 
 import io.tenure.wire.CallLog;
-import io.tenure.wire.Hashes;
 import io.tenure.wire.KeyedCall;
-import io.tenure.wire.TransactionOrBuilder;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
  * Decides whether an alarm that has thrown makes its independent calls anew.
  *
- * <p>It does, unless a named call may have been applied, which must not apply again. An attempt may
- * throw before it reaches a call that an earlier one has made. So the alarm saves each named call
- * before that leaves.
+ * <p>It does, unless a named call may have been applied, which must not apply again. The keys of an
+ * independent callee's calls follow from its own, so an unnamed call may lead to such a one too.
  *
- * <p>The keys of an independent callee's calls follow from its own. So an unnamed call that leads
- * to a named one has to be saved too. Few do, so each is first sent with named calls barred. A
- * callee that comes to one answers {@code ABORTED}, and is called again once the alarm has saved
- * the call.
+ * <p>An attempt may throw before it reaches a call that an earlier one has made. So the alarm saves
+ * each call as one in doubt before that leaves, and strikes it out if its answer shows that it has
+ * applied no named call. An independent callee keeps the same list, and answers by it.
  */
 final class AlarmKeys {
+  /** Beyond this, a repeat only costs another commit. */
+  private static final int MOST_FREE_OF_NAMES = 1_000;
+
   private AlarmKeys() {}
 
-  /** The alarm or one of its callees is about to make this call. */
-  static void note(KeyedCall call, CallLog.Builder log) {
+  /** The turn or one of its callees is about to make this call, after those others. */
+  static void note(KeyedCall call, List<KeyedCall> before, CallLog.Builder log) {
     long hash = HookFailures.hashOf(call);
-    if ((!call.getName().isEmpty() || call.getLeadsToNamedCall())
-        && !call.getChangedNothing()
-        && !log.getNamedCallsList().contains(hash)) {
-      log.addNamedCalls(hash);
+    if (!call.getChangedNothing()
+        && !log.getNamedCallsList().contains(hash)
+        && !log.getCallsFreeOfNamesList().contains(hash)) {
+      settle(before, log).addNamedCalls(hash);
     }
   }
 
-  /** Whether an unnamed call under this key belongs to an alarm that has not saved it. */
-  static boolean mayLose(String key, TransactionOrBuilder transaction) {
-    return transaction.hasSavedByAlarm()
-        && !transaction.getSavedByAlarm().getHashesList().contains(Hashes.of(key));
+  /** Brings the log up to date with the answers to a run's calls. */
+  static CallLog.Builder settle(List<KeyedCall> calls, CallLog.Builder log) {
+    Set<Long> inDoubt = new LinkedHashSet<>(log.getNamedCallsList());
+    for (KeyedCall call : calls) {
+      long hash = HookFailures.hashOf(call);
+      if (call.getChangedNothing() || call.getIsFreeOfNames()) {
+        // A call that has failed may run again, and is then in doubt again.
+        if (inDoubt.remove(hash)
+            && call.getHasSucceeded()
+            && log.getCallsFreeOfNamesCount() < MOST_FREE_OF_NAMES) {
+          log.addCallsFreeOfNames(hash);
+        }
+      } else if (call.getHasSucceeded() && !call.getName().isEmpty()) {
+        // It has left unsaved if the caller's code took the method for one that only reads.
+        inDoubt.add(hash);
+      }
+    }
+    return log.clearNamedCalls().addAllNamedCalls(inDoubt);
   }
 
-  /** The calls are those of the run that has thrown. */
+  /** The calls are those of the run that has ended. */
   static boolean areKept(List<KeyedCall> calls, CallLog log) {
-    Set<Long> inDoubt = new HashSet<>(log.getNamedCallsList());
-    calls.stream()
-        .filter(KeyedCall::getChangedNothing)
-        .forEach(it -> inDoubt.remove(HookFailures.hashOf(it)));
-    return !inDoubt.isEmpty();
+    return settle(calls, log.toBuilder()).getNamedCallsCount() > 0;
   }
 
   /** The log without what it has of the keys that the alarm gives up. */
   static CallLog.Builder renewed(CallLog log) {
-    return log.toBuilder().clearNamedCalls().clearFollowedFailures().clearLacksFollowers();
+    return log.toBuilder()
+        .clearNamedCalls()
+        .clearCallsFreeOfNames()
+        .clearFollowedFailures()
+        .clearLacksFollowers();
   }
 }

@@ -8,7 +8,6 @@ import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.wire.CallLog;
 import io.tenure.wire.Formats;
 import io.tenure.wire.KeyedCall;
-import io.tenure.wire.SavedCalls;
 import io.tenure.wire.Transaction;
 import java.util.HashSet;
 import java.util.List;
@@ -55,10 +54,6 @@ final class CallAdmission {
       transaction
           .putAllFirstFingerprints(earlier.log().getFirstFingerprintsMap())
           .putAllSavedReadings(unnamed.readings());
-    } else if (request.alarm() != null
-        && root.tenancy().context().layout().map().getFormat() >= Formats.SIXTH) {
-      transaction.setSavedByAlarm(
-          SavedCalls.newBuilder().addAllHashes(earlier.log().getNamedCallsList()));
     }
   }
 
@@ -74,10 +69,8 @@ final class CallAdmission {
   }
 
   /** If it returns false, the attempt has to end: with the {@link #refusal}, or else be aborted. */
-  boolean admits(KeyedCall call, List<String> keysToRetry) {
-    if (!call.getLeadsToNamedCall()
-        && keysToRetry.contains(call.getKey())
-        && !retried.add(call.getKey())) {
+  boolean admits(KeyedCall call, Transaction.Builder transaction) {
+    if (transaction.getKeysToRetryList().contains(call.getKey()) && !retried.add(call.getKey())) {
       // A callee's call was sent twice, and its first run may since have paid a fallback.
       return false;
     }
@@ -86,15 +79,25 @@ final class CallAdmission {
       return false;
     }
     HookFailures.note(call, log);
-    if (request.alarm() != null) {
-      AlarmKeys.note(call, log);
-    } else if (request.isSavedWork() && request.call.getOrigin().getIsIndependent()) {
+    // A host of an earlier release would never say that a call is free of names.
+    if (tracksNamedCalls() && (!call.getName().isEmpty() || hasSixthFormat())) {
+      AlarmKeys.note(call, transaction.getProgress().getKeyedCallsList(), log);
+    }
+    if (request.isCalleeOfSavedWork()) {
       OwnCalls.note(call, log);
     }
     if (!log.build().equals(earlier.log())) {
       root.saveUnfinished(turn -> earlier.save(log, request, turn));
     }
     return true;
+  }
+
+  boolean tracksNamedCalls() {
+    return request.alarm() != null || request.isCalleeOfSavedWork();
+  }
+
+  private boolean hasSixthFormat() {
+    return root.tenancy().context().layout().map().getFormat() >= Formats.SIXTH;
   }
 
   private boolean matchesEarlierRelease(KeyedCall call, CallLog.Builder log) {
@@ -135,7 +138,7 @@ final class CallAdmission {
    * finish it. Its caller ends too: an alarm that threw the failure would get new keys.
    */
   boolean passesOnRefusals() {
-    return request.isSavedWork() && request.call.getOrigin().getIsIndependent();
+    return request.isCalleeOfSavedWork();
   }
 
   /** The keys of the failed calls to make again, for a run of these calls that has thrown. */

@@ -108,6 +108,11 @@ public abstract class CallingRequest extends KeyedRequest implements Turn.IdSour
     return calls != null || hasEarlierAttempt() || call.hasOrigin();
   }
 
+  /** Whether an alarm, a hook or a message has led to it, and it is an independent call. */
+  public boolean isCalleeOfSavedWork() {
+    return call.getOrigin().getIsIndependent() && isSavedWork();
+  }
+
   /** Whether {@link CallingTurn#resumed} may find anything. */
   public boolean mayHaveEarlierCalls() {
     return hasEarlierAttempt() || isSavedWork();

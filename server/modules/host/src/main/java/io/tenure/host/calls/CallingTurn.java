@@ -220,9 +220,9 @@ public final class CallingTurn {
     return isAborted;
   }
 
-  /** Whether it was aborted at a named call that its alarm has {@linkplain AlarmKeys barred}. */
-  public boolean wantsNamedCall() {
-    return isOpen() && transaction.getProgress().getWantsNamedCall();
+  /** What an independent callee tells the saved work that has called it. */
+  public boolean mayHaveAppliedNamedCall() {
+    return request.isCalleeOfSavedWork() && AlarmKeys.areKept(keyedCalls(), earlier.log());
   }
 
   /** Null unless the turn has to end with this at a call, and not run again. */
@@ -248,11 +248,14 @@ public final class CallingTurn {
     if (breaksRuleOfNames() || AlarmKeys.areKept(keyedCalls(), earlier.log())) {
       return false;
     }
-    CallLog.Builder log = AlarmKeys.renewed(earlier.log());
+    saveIfChanged(AlarmKeys.renewed(earlier.log()), saved);
+    return true;
+  }
+
+  private void saveIfChanged(CallLog.Builder log, Turn saved) {
     if (!log.build().equals(earlier.log())) {
       earlier.save(log, request, saved);
     }
-    return true;
   }
 
   private List<KeyedCall> keyedCalls() {
@@ -471,22 +474,14 @@ public final class CallingTurn {
       transaction.getProgressBuilder().setWantsRootKeys(true);
       isAborted = true;
       resume.run();
-    } else if (wanted.isNamed() && origin.getBarsNamedCalls() && !seemsToOnlyRead(wanted)) {
-      transaction.getProgressBuilder().setWantsNamedCall(true);
-      isAborted = true;
-      resume.run();
     } else {
       address(outgoing, isPart);
-      announceAndSend(outgoing, id, isPart, resume);
-    }
-  }
-
-  private void announceAndSend(OutgoingCall outgoing, long id, boolean isPart, Runnable resume) {
-    Runnable send = () -> send(outgoing, id, isPart, resume);
-    if (wantsPlainWrite()) {
-      checkBeforeIndependentCall(outgoing, () -> (isAborted ? resume : send).run());
-    } else {
-      send.run();
+      Runnable send = () -> send(outgoing, id, isPart, resume);
+      if (wantsPlainWrite()) {
+        checkBeforeIndependentCall(outgoing, () -> (isAborted ? resume : send).run());
+      } else {
+        send.run();
+      }
     }
   }
 
@@ -505,15 +500,8 @@ public final class CallingTurn {
         outgoing.exchange(
             timeoutNanos,
             reply -> {
-              if (reply.getProgress().getWantsNamedCall() && !origin.getBarsNamedCalls()) {
-                call = null;
-                hasAppliedPlainCall = true;
-                outgoing.allowNamedCalls();
-                announceAndSend(outgoing, id, isPart, resume);
-              } else {
-                answered(outgoing, id, isPart, reply);
-                resume.run();
-              }
+              answered(outgoing, id, isPart, reply);
+              resume.run();
             });
     call.start();
   }
@@ -542,7 +530,7 @@ public final class CallingTurn {
 
   /** Every independent call of a transaction passes here, at its root. */
   private boolean admits(KeyedCall call) {
-    isAborted = isAborted || !admission.admits(call, transaction.getKeysToRetryList());
+    isAborted = isAborted || !admission.admits(call, transaction);
     refusal = admission.refusal();
     return !isAborted;
   }
@@ -613,9 +601,6 @@ public final class CallingTurn {
       outgoing.passOnTime();
     }
     outgoing.setAge(age);
-    if (origin.getBarsNamedCalls()) {
-      outgoing.barNamedCalls();
-    }
     if (isPart) {
       TurnKeys own = request.keys();
       outgoing.makePartOf(transaction, hasAppliedPlainCall ? orSpare(own) : own, journal);
@@ -636,9 +621,6 @@ public final class CallingTurn {
       outgoing.deriveKeysFromRoot(transaction);
     }
     outgoing.setInsists(transaction.getKeysToRetryList().contains(outgoing.key()));
-    if (!outgoing.isKeyedByName && AlarmKeys.mayLose(outgoing.key(), transaction)) {
-      outgoing.barNamedCalls();
-    }
   }
 
   private TurnKeys independentKeys() {
@@ -804,6 +786,8 @@ public final class CallingTurn {
     }
     if (request.isOverAfter(outcome) && OwnCalls.areAllAmong(keyedCalls(), earlier.log())) {
       earlier.deleteRows(saved);
+    } else if (admission.tracksNamedCalls()) {
+      saveIfChanged(AlarmKeys.settle(keyedCalls(), earlier.log().toBuilder()), saved);
     }
     if (isOpen() && isRoot() && request.isSavedWork()) {
       recordAnswers(saved, outcome);

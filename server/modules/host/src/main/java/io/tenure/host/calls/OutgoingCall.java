@@ -48,7 +48,6 @@ final class OutgoingCall {
   private final ObjectCall wanted;
   private final Call.Builder call = Call.newBuilder();
   private final ObjectOrigin.Builder origin = ObjectOrigin.newBuilder();
-  private boolean leadsToNamedCall;
 
   OutgoingCall(
       CallingObject caller,
@@ -130,16 +129,6 @@ final class OutgoingCall {
 
   void keepIndependentFailures() {
     origin.setKeepsIndependentFailures(true);
-  }
-
-  void barNamedCalls() {
-    origin.setBarsNamedCalls(true);
-  }
-
-  /** The call is to be announced and sent again. */
-  void allowNamedCalls() {
-    leadsToNamedCall = true;
-    origin.setBarsNamedCalls(false).setCallNumber(caller.nextId());
   }
 
   void setAge(TurnAge age) {
@@ -227,7 +216,6 @@ final class OutgoingCall {
   KeyedCall.Builder announcement(CallProgress progress) {
     return keyed()
         .setKind(UnnamedCalls.kindOf(wanted))
-        .setLeadsToNamedCall(leadsToNamedCall)
         .setFollowsRandomId(progress.getHasRandomId());
   }
 
@@ -254,9 +242,6 @@ final class OutgoingCall {
     if (!reply.getRefusalOfNames().isEmpty()) {
       after.setRefusal(reply.getRefusalOfNames());
     }
-    if (reply.getProgress().getWantsNamedCall()) {
-      after.setWantsNamedCall(true);
-    }
     boolean mayBeRecorded =
         origin.hasTransaction()
             ? reply.getIsRepeat()
@@ -266,6 +251,7 @@ final class OutgoingCall {
           keyed()
               .setAnswerBytes(reply.getValue().size())
               .setSeemsToOnlyRead(seemsToOnlyRead && reply.getStatus() != Status.OK)
+              .setIsFreeOfNames(name.isEmpty() && deniesNamedCalls(reply))
               .setHasSucceeded(reply.getStatus() == Status.OK)
               .setIsOldFailure(reply.getIsRepeat() && reply.getStatus() != Status.OK)
               .setChangedNothing(!mayHaveApplied(reply) && !reply.getMayHaveChangedOthers()));
@@ -306,6 +292,17 @@ final class OutgoingCall {
           case OK, KEY_EXPIRED, KEY_REUSED -> true;
           default -> isTimeout(reply);
         };
+  }
+
+  /**
+   * Only an answer that ends the callee's turn tells. A key that is spent has no turn to repeat.
+   */
+  private static boolean deniesNamedCalls(Reply reply) {
+    return switch (reply.getStatus()) {
+      case OK, REJECTED, OBJECT_FAILED, KEY_EXPIRED, KEY_REUSED ->
+          !reply.getMayHaveAppliedNamedCall();
+      default -> false;
+    };
   }
 
   static boolean isTimeout(Reply reply) {

@@ -87,6 +87,7 @@ public final class CallRecords {
     return reply
         .setIsRepeat(request.call.hasOrigin())
         .setRefusalOfNames(first.getRefusalOfNames())
+        .setMayHaveAppliedNamedCall(first.getMayHaveAppliedNamedCall())
         .setHasOutlivedKey(isFirstAnswer && first.getHasOutlivedKey())
         .setMayHaveChangedOthers(isFirstAnswer && first.getMayHaveChangedOthers());
   }
@@ -112,6 +113,7 @@ public final class CallRecords {
     record
         .setUnknownTokenHash(request.call.getUnknownTokenHash())
         .setHasOutlivedKey(reply.getHasOutlivedKey())
+        .setMayHaveAppliedNamedCall(reply.getMayHaveAppliedNamedCall())
         .setRefusalOfNames(reply.getRefusalOfNames());
     ObjectOrigin origin = request.call.getOrigin();
     if (origin.hasCallNumber()) {

@@ -7,7 +7,6 @@ import io.tenure.host.reply.Replies;
 import io.tenure.host.turn.Turn;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.CallJournal;
-import io.tenure.wire.CallProgress;
 import io.tenure.wire.Formats;
 import io.tenure.wire.ListedStep;
 import io.tenure.wire.Methods;
@@ -132,10 +131,6 @@ final class CallOuts {
           Replies.aborted()
               .setProgress(CallingTurn.progressOf(request, null, request.calls().journal())),
           null);
-    } else if (request.calls().wantsNamedCall()) {
-      request.abandonAttempt();
-      var progress = CallProgress.newBuilder().setWantsNamedCall(true);
-      runner.finish(live.newTurn(), null, Replies.aborted().setProgress(progress), null);
     } else {
       request.abandonAttempt();
     }
@@ -239,6 +234,7 @@ final class CallOuts {
   static void record(CallingTurn calls, Turn turn, Outcome outcome, Reply.Builder reply) {
     calls.record(turn, outcome);
     reply.setRefusalOfNames(calls.refusalForCaller());
+    reply.setMayHaveAppliedNamedCall(calls.mayHaveAppliedNamedCall());
     reply.setHasOutlivedKey(outcome instanceof Outcome.Failed && calls.hasOutlivedKey());
   }
 }

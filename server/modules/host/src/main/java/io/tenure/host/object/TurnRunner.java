@@ -272,11 +272,14 @@ final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     }
     Start start =
         mayBeRepeat(request) && !request.isInMidTurn() ? repeats().answerTo(request, turn) : null;
-    start = start != null ? start : request.work.prepare(request, activation, turn);
+    boolean isDecidedByKey = start != null;
+    start = isDecidedByKey ? start : request.work.prepare(request, activation, turn);
     if (start instanceof Start.RunCode && lacksSecretFor(request)) {
       return new Start.End(Outcome.notRun("this host is waiting for a newer map"));
     }
-    if (start instanceof Start.RunCode
+    // A callee that is refused, as by a quarantine, must still tell what its earlier runs have
+    // done.
+    if ((start instanceof Start.RunCode || (!isDecidedByKey && request.isCalleeOfSavedWork()))
         && request.calls() == null
         && !request.isReadOnly()
         && request.mayHaveEarlierCalls()) {
