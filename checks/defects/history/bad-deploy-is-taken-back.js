@@ -1,8 +1,8 @@
 // Happens: a TypeScript Yjs room that was set back and edited takes no more edits once it is set back again, copied or imported. Other objects and the whole cluster go back across a deploy too.
 // Should: old state is migrated again, the room takes edits and no earlier copy, and the restored cluster runs the code of its moment.
 const fs = require('fs'), path = require('path');
-const { check, defect, until, sleep, THREE_NODES, Cluster, write, read, must, show, project, tryBuild } = require('../typescript/lib');
-const { ARCHIVE, FLAGS, mustRun, moment, Copy, exportOf, at } = require('../lib/history');
+const { check, defect, until, sleep, THREE_NODES, Cluster, write, read, must, project, tryBuild } = require('../typescript/lib');
+const { ARCHIVE, FLAGS, mustRun, moment, Copy, exportOf, exportAtRest, at } = require('../lib/history');
 const { npm } = require('../lib/yjs');
 
 async function build(migration) {
@@ -64,8 +64,12 @@ check(async () => {
     await edit(`n-${suffix}`, 'H');
     await expect('imported', `note/n-${suffix}/text`, `${text}GH`);
   }
-  const fromStart = new Copy(), stop = await fromStart.catchUp(a);
-  wrong.push(...stop ? [show(stop)] : [], ...fromStart.differences(await exportOf(ARCHIVE)));
+  const fromStart = new Copy();
+  wrong.push(...fromStart.differences(await exportAtRest(fromStart, a)));
+  for (const [room, text] of Object.entries({ n: 'ABCDEF', copy: 'ABCDE', 'n-good': 'ABGH', 'n-mended': 'ABCDGH' })) {
+    const found = await must(read(a, `note/${room}/text`));
+    if (found !== text) wrong.push(`at rest, ${room} has '${found}', and not '${text}'`);
+  }
 
   for (const node of nodes) { await node.kill(); node.wipe(); }
   for (const node of nodes) node.start({ flags: [...cluster.flags, '--await-restore'] });

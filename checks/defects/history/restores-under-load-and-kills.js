@@ -1,7 +1,7 @@
 // Happens: the feed shows parts of a large value that is being restored. A type is also set back under writes while a node dies, that is undone, and Yjs rooms are set back twice and copied.
 // Should: each object gets its past state whole, the printed moments lose no write, and a copy that follows the feed ends up right.
 const { check, defect, say, sleep, until, together, THREE_NODES, Cluster, jar, write, read, must } = require('../lib');
-const { ARCHIVE, FLAGS, mustRun, moment, Copy, exportOf, at } = require('../lib/history');
+const { ARCHIVE, FLAGS, mustRun, moment, Copy, exportOf, exportAtRest, at } = require('../lib/history');
 const { editor, npm } = require('../lib/yjs');
 
 const TILLS = 100;
@@ -71,8 +71,12 @@ check(async () => {
   await restore(second, '--object=yjs/room', '--as=yjs/copy');
   await shows('copy', 'xyzxyz');
 
-  const fromStart = new Copy(), stop = await fromStart.catchUp(b), now = await exportOf(ARCHIVE);
-  wrong.push(...stop ? [stop.text] : [], ...fromStart.differences(now));
+  const fromStart = new Copy(), now = await exportAtRest(fromStart, b);
+  wrong.push(...fromStart.differences(now));
+  for (const room of ['room', 'copy']) {
+    const { text } = await editor(b, room);
+    if (String(text) !== 'xyzxyzxyz') wrong.push(`at rest, ${room} shows '${text}'`);
+  }
   if (now.textOf('board/large') !== then.textOf('board/large')) wrong.push('the large board is not as it was');
   const torn = fromStart.lines.filter(it => it.object === 'board/large').flatMap(it => it.entries ?? []).filter(it => !('value' in it) && !it.deleted);
   if (torn.length) wrong.push(`the feed has ${torn.length} entries of the board with only a part of their value`);

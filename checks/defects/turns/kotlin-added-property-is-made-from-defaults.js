@@ -1,7 +1,7 @@
 // Happens: a new jar adds `val area = w * h` to a stored Kotlin class whose constructor has defaults. A stored 3 x 4 plot is read with area 1, and the next write saves that.
 // Should: area is 12, or "the stored value is refused if its members do not say what to give the primary constructor". (With --control the parameters have no defaults.)
 const fs = require('fs'), os = require('os'), run = require('util').promisify(require('child_process').execFile);
-const { check, defect, control, tmp, say, Cluster, THREE_NODES, write, must, show } = require('./lib');
+const { check, defect, control, tmp, say, Cluster, THREE_NODES, write, must, show } = require('./lib'), { admitRefused } = require('../lib/shapes');
 
 const BIN = `${process.env.JDK25 ?? '/usr/lib/jvm/temurin-25-jdk-amd64'}/bin`, M2 = `${os.homedir()}/.m2/repository/org/jetbrains`;
 const kotlin = (name, version = '2.4.21') => `${M2}/kotlin/kotlin-${name}/${version}/kotlin-${name}-${version}.jar`;
@@ -31,7 +31,7 @@ check(async () => {
   const { a, nodes } = await Cluster.start(THREE_NODES, { apps: first });
   for (const name of 'xyz') await must(write(a, `land/${name}/put`));
   await Promise.all(nodes.map(node => node.kill('SIGTERM')));
-  await Promise.all(nodes.map(node => node.start({ apps: second }).ready()));
+  await admitRefused(a, nodes.map(node => node.start({ apps: second })), control ? [] : ['land.plots']);
   const answers = await Promise.all([...'xyz'].map(name => write(a, `land/${name}/sell`)));
   answers.forEach(it => say(`${show(it)} ${it.body?.detail ?? ''}`));
   if (answers.some(it => it.status === 200 && it.body !== '3 x 4 = 12')) defect(`a stored plot was read and saved as ${answers[0].body}`);

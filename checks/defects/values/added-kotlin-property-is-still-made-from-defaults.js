@@ -1,7 +1,7 @@
 // Happens: a new jar adds a property to two stored Kotlin classes whose parameters have defaults, and both get it from those defaults, against their stored members.
 // In Person the *stored* members are set by a method that `init` calls. In Fee the added property is `by lazy`.
 // Should: the right value, or "the stored value is refused if its members do not say what to give the primary constructor". (With --control the members are assigned directly, and nothing is lazy.)
-const { check, defect, control, say, Cluster, THREE_NODES, write, read, must, show, kotlinJars, restartWith } = require('./lib');
+const { check, defect, control, say, Cluster, THREE_NODES, write, read, must, show, kotlinJars, restartPastRefusal } = require('./lib');
 
 const source = isNew => `
   class Person(a: String = "", b: String = "") {
@@ -26,7 +26,7 @@ check(async () => {
   const [first, second] = await Promise.all([kotlinJars('first', source(false)), kotlinJars('second', source(true))]);
   const cluster = await Cluster.start(THREE_NODES, { apps: first, flags: ['--warm-up=false'] }), wrong = [];
   await must(write(cluster.a, 'office/o/fill'));
-  await restartWith(cluster, second);
+  await restartPastRefusal(cluster, second, control ? [] : ['office.people']);
   for (const [method, wanted] of [['birthName', 'Ann Lee'], ['cents', 500]]) {
     const answer = await read(cluster.a, `office/o/${method}`);
     say(`${method}: ${show(answer)}`);

@@ -1,6 +1,6 @@
 // The harness for TypeScript, and a Kotlin compiler from the local Maven repository.
 const fs = require('fs'), os = require('os'), path = require('path'), exec = require('util').promisify(require('child_process').execFile);
-const common = require('../../typescript/lib'), { tmp } = common;
+const common = require('../../typescript/lib'), { tmp } = common, { admitRefused } = require('../../lib/shapes');
 
 const BIN = `${process.env.JDK25 ?? '/usr/lib/jvm/temurin-25-jdk-amd64'}/bin`, M2 = `${os.homedir()}/.m2/repository/org/jetbrains`;
 const kotlin = (name, version = '2.4.21') => `${M2}/kotlin/kotlin-${name}/${version}/kotlin-${name}-${version}.jar`;
@@ -23,6 +23,12 @@ async function restartWith({ nodes }, apps) {
   await Promise.all(nodes.map(node => node.start({ apps }).ready()));
 }
 
+/** The same, where the hosts must be refused until these fields are forgotten. */
+async function restartPastRefusal({ nodes }, apps, fields) {
+  await Promise.all(nodes.map(node => node.kill('SIGTERM')));
+  await admitRefused(nodes[0], nodes.map(node => node.start({ apps })), fields);
+}
+
 /** The TypeScript client, built from its source. */
 function client() {
   const { npm } = require('../../clients/lib/packages'), module = { exports: {} };
@@ -32,4 +38,4 @@ function client() {
   return module.exports;
 }
 
-module.exports = { ...common, kotlinJars, restartWith, client };
+module.exports = { ...common, kotlinJars, restartWith, restartPastRefusal, client };
