@@ -736,7 +736,8 @@ These had `--features deeds,rooms,imports,whispers --tokens 1 --rate 30 --object
 |---|---|
 | `--seed 1 --seconds 150 --operators move,shares,deploy --faults calm,kill,stutter,isolate,resets,term,half,empty` | **Not judged.** Its first import never ended, and blocked a deploy, so the run was stopped. That was [a bug](bugs/import-hangs-and-blocks-deploys-beside-typescript-sql.md) |
 | The same, after that fix | Kept, through seven faults and six deploys. It had 13,127 writes of the usual load, 689 unnamed and 647 named independent calls, 223 webhooks, three erasures and six imported objects. All 124 gaps in the sockets' messages had their `missed` frames |
+| `--seed 2 --seconds 240 --operators move,shares,deploy,list --faults calm,kill,stutter,isolate,resets,term,half,empty,all` | Kept, through ten faults, with 15,942 writes of the usual load and 150 gaps. Its notes have leads that were not traced: 12 writes timed out and 20 events came late while service was owed, and some alarms, messages and effects were up to 59 s late. The first examples all lie in `all` and the `half` that followed it. Two simulations shared the cores |
 
-`spoil.js` caught all 36 new ways of spoiling the second record. It missed the old one for listings, of which that run had none.
+`spoil.js` caught all 52 ways of spoiling the third record. In the second it caught all but the one for listings, of which that run had none.
 
 While faults follow each other closely, nearly any `missed` frame has one within the 10 s before it. So a frame without a cause can show only in a calm stretch.
