@@ -84,6 +84,7 @@ class AlarmsCalleeTest {
       return count.get() > 0;
     }
 
+    @SuppressWarnings("DoNotCallSuggester")
     public void exhaust() {
       throw new OutOfMemoryError();
     }
