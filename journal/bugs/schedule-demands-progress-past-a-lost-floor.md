@@ -21,3 +21,7 @@ None in the product.
 ## Tests
 
 `LastCopyTest.holderRestartsWithoutItsVolume…` demands the wait.
+
+## Narrowed later
+
+That excuse also covered a disk that was only rolled back, and a voter whose floor another log still reached, so a real stall of those shapes passed. It now begins only once the lost voter runs again and calls itself emptied, while the floor of the voter that is behind lies above every running voter's log and within the lost one.

@@ -3,6 +3,7 @@ package io.tenure.schedules.check;
 import io.tenure.cluster.Layout;
 import io.tenure.raft.ReplicaId;
 import io.tenure.raft.core.Entry;
+import io.tenure.raft.core.Position;
 import io.tenure.schedules.cluster.Node;
 import io.tenure.schedules.jvm.Clock;
 import io.tenure.schedules.trace.RarePath;
@@ -141,7 +142,7 @@ public final class GroupHistory {
   /**
    * Whether a quorum of the voters has yet to catch up on its present disks. They may all have
    * started empty, and P6 then lets the group wait for an operator. So it does if a restarted voter
-   * had yet to catch up with a log, and the only disk that had that log has been emptied.
+   * has taken a log for its floor, and the only disk that reached that floor has been emptied.
    */
   public boolean mayWaitForAnOperator() {
     return !voters.areInEveryQuorum(filledNanos.keySet())
@@ -149,7 +150,29 @@ public final class GroupHistory {
   }
 
   private boolean isStillAwaited(Replica lost) {
-    return !filledNanos.containsKey(lost.peer) && lost.leftBehind.stream().anyMatch(this::isBehind);
+    return lost.hasTakenAFloorWithIt
+        && !filledNanos.containsKey(lost.peer)
+        && lost.leftBehind.stream().anyMatch(this::isBehind);
+  }
+
+  /**
+   * The gates' word only narrows the excuse. One that is granted lasts until a voter catches up.
+   */
+  void gateSays(Replica replica, Position floor, boolean isEmptied) {
+    replica.floor = floor;
+    replica.isEmptied = isEmptied;
+    for (Replica lost : lostLogs) {
+      lost.hasTakenAFloorWithIt |=
+          running.stream().anyMatch(it -> it.peer.equals(lost.peer) && it.isEmptied)
+              && lost.leftBehind.stream().anyMatch(it -> isBehind(it) && restsOn(it.floor, lost));
+    }
+  }
+
+  private boolean restsOn(Position floor, Replica lost) {
+    return !lost.logEnd().isBelow(floor)
+        && running.stream()
+            .filter(it -> voters.all().contains(it.peer))
+            .allMatch(it -> it.logEnd().isBelow(floor));
   }
 
   private boolean isBehind(Replica replica) {

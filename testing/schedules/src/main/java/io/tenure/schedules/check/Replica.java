@@ -36,6 +36,15 @@ final class Replica {
   /** The replicas that were running and had yet to catch up when its process ended. */
   List<Replica> leftBehind = List.of();
 
+  /** What its gate demands that its log reach. */
+  Position floor = Position.EMPTY;
+
+  /** Whether it tells its peers that its disk was emptied. */
+  boolean isEmptied;
+
+  /** Whether, after its disk was replaced, a floor rested on what only that disk had. */
+  boolean hasTakenAFloorWithIt;
+
   boolean hasMachine;
   boolean isFetchingCheckpoint;
 

@@ -5,6 +5,8 @@ import io.tenure.raft.ReplicaContext;
 import io.tenure.raft.core.Entry;
 import io.tenure.raft.core.Outline;
 import io.tenure.raft.core.Raft;
+import io.tenure.raft.election.RestartGate;
+import io.tenure.raft.election.Testimony;
 import io.tenure.schedules.jvm.Clock;
 import io.tenure.schedules.trace.RarePath;
 import io.tenure.wire.CheckpointMessage;
@@ -25,6 +27,13 @@ public final class ReplicaHooks {
   public static void opens(Object applier) {
     Object engine = read(applier, "engine");
     observer.opens((ReplicaContext) read(engine, "context"), (Raft) read(engine, "raft"));
+  }
+
+  public static void consultsGate(Object runningReplica) {
+    var gate = (RestartGate) read(runningReplica, "gate");
+    boolean isEmptied = ((Testimony) read(gate, "own")).memory() == Testimony.Memory.EMPTIED;
+    replicaOfEnginePart(runningReplica)
+        .ifPresent(replica -> replica.group.gateSays(replica, gate.floor(), isEmptied));
   }
 
   public static void closes(Raft raft) {

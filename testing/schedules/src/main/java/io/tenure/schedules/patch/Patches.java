@@ -136,6 +136,7 @@ final class Patches {
             "io/tenure/raft/Applier", ".*/Machine\\$Factory.create", replica("createMachine")),
         watchMethod("io/tenure/node/Node", "handOver(", replica("stopsInOrder")),
         watchMethod(RAFT + "Applier", "start(", replica("opens")),
+        watchMethod(RAFT + "RunningReplica", "admitIfReady(", replica("consultsGate")),
         watchMethod(RAFT + "core/Raft", "close(", replica("closes")),
         watchMethod(RAFT + "core/Roles", "lead(", replica("becomesLeader")),
         watchMethod(RAFT + "core/Roles", "toldToStand(", replica("isHandedLeadership")),
