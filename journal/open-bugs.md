@@ -119,6 +119,7 @@ None of these loses a write or gives a wrong answer.
 | A TypeScript turn that calls `openSockets()` [costs three times](../docs/raw-sockets.md#speed) as much as one that emits | Use `emit` where clients allow that | None |
 | A large direct message or raw broadcast goes to a gateway [once for each lane behind it](gateways.md#a-testers-runs). Beyond 128 MiB in all, that gateway's rooms subscribe again, and their raw sockets close | Emit large data as an event | None |
 | A constructor's timer that writes [fails an async read](bugs/constructors-interval-fails-a-read.md) | Call another method first | `module-timers.test.ts` |
+| An unnamed call below an alarm gets no answer and is never repeated, so [the alarm keeps its keys](bugs/barred-callee-books-twice.md). This is new since 0.4.0 | Set it for another time, and return | `AlarmsCalleeTest` |
 | In the tldraw example, a tester's change to 22,000 records or more outlasted its turn, and was sent again until the room was quarantined. Nobody has tried to mend it | Change fewer at once | `kept/tldraw-change-of-many-records-quarantines-the-room` |
 | By arithmetic, `CoreProbe` takes a host's own flood for stolen time under a quota below 2/3 of a core, or from 1 to 4/3 | Give hosts whole cores | None |
 | A room with raw sockets or `sendTo` [stays at a late gateway](bugs/busy-room-stays-at-a-late-gateway.md) | Drain that gateway | `late-hosts/busy-room-stays-at-a-late-gateway` |

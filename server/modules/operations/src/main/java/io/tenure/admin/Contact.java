@@ -59,7 +59,7 @@ final class Contact {
       names = "--url",
       paramLabel = "URL",
       defaultValue = "${env:TENURE_URL:-http://127.0.0.1:7400}",
-      description = "Any node's HTTP address. Default: TENURE_URL, or http://127.0.0.1:7400.")
+      description = "A node's HTTP address. Default: TENURE_URL, or http://127.0.0.1:7400.")
   private URI url;
 
   @Option(

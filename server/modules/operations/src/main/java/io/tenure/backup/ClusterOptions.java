@@ -23,7 +23,7 @@ public final class ClusterOptions {
       split = ",",
       defaultValue = "${env:TENURE_URL:-http://127.0.0.1:7400}",
       description =
-          "A node's HTTP address; with security on, a store's or a coordinator's. Further ones are"
+          "A node's HTTP address. Imports and single objects need an edge's. With security on, all else needs a store's or a coordinator's. Further ones are"
               + " used if it fails. Default: TENURE_URL, or http://127.0.0.1:7400.")
   private List<URI> urls;
 
