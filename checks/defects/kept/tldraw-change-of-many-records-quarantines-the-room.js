@@ -1,6 +1,6 @@
 // Happens: in the tldraw example, one change touches each of 40,000 small records, within all of its size limits. The turn takes over 5 s, everybody is thrown out, and the author's client sends it again until the room is quarantined.
 // Should: the change is saved, or only its author is refused. (With --control it is made in steps of 1,000.) This needs the package registry.
-const { check, defect, control, until, request } = require('./lib'), { startDrawings, viewer, photo } = require('./lib/tldraw');
+const { check, defect, control, until, request } = require('./lib'), { startDrawings, viewer, photo } = require('../connect/lib/tldraw');
 
 const COUNT = 40000, STEP = control ? 1000 : COUNT;
 
