@@ -14,7 +14,7 @@ By reading, `Exchange` and `HostLane` take no room for an answer before they sen
 
 The arguments and answers of unfinished turns count against a quarter of the heap (`CallingTurns`). A new turn first reserves what both of its method's last two turns have needed. A turn that finds no room, then or for an answer, is turned away as overloaded without an outcome, like one that finds no thread. Turns that wait could have held what others need to finish, so none waits.
 
-At first all turns shared that budget alike. A tester showed that callers then held the room that their callees needed, and almost nothing succeeded (`limits/nested-calls-wait-for-the-room-that-their-callers-hold`). So new work may now fill a fifth of it, roots two fifths, and each depth of calls a third of the rest.
+At first all turns shared that budget alike. A tester showed that callers then held the room that their callees needed, and almost nothing succeeded (`limits/nested-calls-wait-for-the-room-that-their-callers-hold`). So each depth of calls got a level up to which it could fill the budget. One method's crowd then [took the room of the others](crowd-takes-the-room-of-other-methods.md), and shares replaced those levels.
 
 ## Cost
 

@@ -1,5 +1,7 @@
 package io.tenure.flow;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -11,6 +13,7 @@ public final class ByteBudget {
   final long limiterBytes;
   final long processBytes;
   final AtomicLong heldBytes = new AtomicLong();
+  private final Map<Object, ByteBudget> tallies = new ConcurrentHashMap<>();
 
   /**
    * @param reservedBytes what each limiter may hold whatever the others do, so that a stuck one
@@ -26,6 +29,15 @@ public final class ByteBudget {
 
   public long heldBytes() {
     return heldBytes.get();
+  }
+
+  /**
+   * A budget of the same size, in which all threads count what one user holds of this one. It is
+   * kept for good, so there must be few users.
+   */
+  public ByteBudget tallyOf(Object user) {
+    return tallies.computeIfAbsent(
+        user, _ -> new ByteBudget(reservedBytes, limiterBytes, processBytes));
   }
 
   public Limiter newLimiter() {

@@ -113,7 +113,6 @@ public final class CallingTurn {
   private Outcome refusal;
   private long deadlineNanos;
   private long ballotNanos;
-  private long sentNanos;
 
   /** Each is null unless it is under way. */
   private Exchange call;
@@ -496,8 +495,7 @@ public final class CallingTurn {
   }
 
   private void send(OutgoingCall outgoing, long id, boolean isPart, Runnable resume) {
-    sentNanos = context.nanoTime();
-    Duration left = Duration.ofNanos(deadlineNanos - sentNanos);
+    Duration left = Duration.ofNanos(deadlineNanos - context.nanoTime());
     long timeoutNanos =
         NANOSECONDS.convert(Collections.min(List.of(journal.wanted().timeout(), left)));
     callNumber = outgoing.number();
@@ -680,9 +678,6 @@ public final class CallingTurn {
     } else if (plainCalls.accept(id, journal.wanted().callee(), reply, isPart)) {
       hasOutlivedKey |= reply.getStatus() == Status.KEY_EXPIRED || reply.getHasOutlivedKey();
       hasTimedOutCall |= OutgoingCall.isTimeout(reply);
-      if (OutgoingCall.isTimeout(reply) && deadlineNanos - context.nanoTime() < 2 * REPLY_NANOS) {
-        place.ranOutOfTime(sentNanos);
-      }
       lacksRoom = !place.tryToHold(reply.getValue().size());
       hasTimeFromCallee |= outgoing.bringsTime(reply);
       if (!isPart) {

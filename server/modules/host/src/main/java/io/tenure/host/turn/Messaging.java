@@ -85,7 +85,7 @@ public final class Messaging {
     this.effectThreads = effectThreads;
     this.shardClocks = new ShardClocks(context.loop());
     this.receiverLines = new ReceiverLines(context.loop());
-    this.callingTurns = new CallingTurns(context.loop(), memory.buffers().answers().newLimiter());
+    this.callingTurns = new CallingTurns(memory.buffers().answers());
     this.ageClock = new AgeClock(context.loop());
     this.misfits = new Failures("a message", context::nanoTime);
     this.refusedCalls = new Failures("a turn", context::nanoTime);
