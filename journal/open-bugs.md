@@ -59,7 +59,8 @@ None of these loses a write or gives a wrong answer.
 
 | What you would see | What to do | Test |
 |---|---|---|
-| Far more clients than a host can serve call a method that calls many objects. [For 10 s none succeeds](bugs/overload-of-calling-turns-serves-nobody.md) | Set `--max-rate-per-caller` | None |
+| Far more clients than a host can serve call a method that calls many objects. [Almost none succeeds while that lasts](bugs/overload-of-calling-turns-serves-nobody.md) | Set `--max-rate-per-caller` | `CallingOverloadTest` |
+| Overwrites fill a disk that has little room, or fill it within seconds. No writer is refused, and a follower whose table waits still gathers log | Size the disks | None |
 | At full size on overloaded machines, a frozen region's lead went to an overloaded store, and an object [took no write for 13.4 s](bugs/heirs-give-up-at-a-slow-leader.md). Only 5.6 s of that are mended, on an inferred cause | Leave [room](../docs/sizing.md) | None. It was seen on 97 machines |
 | A region is lost at peak. Its last objects are back after 7 to 8 s, and [after more than 10 s](../BENCHMARKS.md#this-release) if the survivors' machine also loses a tenth of its cores | Leave [room](../docs/sizing.md) | None. `./tenure bench peak-region-loss` shows it |
 | Sites restart together on a machine that is short of cores. Calls through them [waited 10 to 12 s](gateways.md#a-testers-runs), probably since their code is still cold | Restart sites a few at a time | The check from outside, with `--layout gateways` |
