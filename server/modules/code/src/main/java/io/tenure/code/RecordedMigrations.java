@@ -24,7 +24,7 @@ import java.util.TreeSet;
  * <p>It has a row of its own, which a node of format 5 passes over.
  */
 final class RecordedMigrations {
-  private static final ByteString ROW = ByteString.copyFromUtf8("~migrations");
+  static final ByteString ROW = ByteString.copyFromUtf8("~migrations");
 
   private final TurnState state;
   private final SqlMigrationRecord stored;

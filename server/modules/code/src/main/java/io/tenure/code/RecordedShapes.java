@@ -40,8 +40,27 @@ final class RecordedShapes {
     this.history = read(() -> ShapeBytes.historyIn(stored));
   }
 
-  /** Records the shapes of code that is about to run, or throws {@link CodeRefused}. */
-  void admit(ShapeOffer offer) {
+  /**
+   * Records the shapes of code that a host is about to run, or throws {@link CodeRefused}. A doubt
+   * never counts here, since a host that is refused serves no objects.
+   */
+  void admitStart(ShapeOffer offer) {
+    admit(offer, List.of());
+  }
+
+  /** The same for a deploy, which is also refused for a doubt about a shape that is new. */
+  void admitDeploy(ShapeOffer offer) {
+    List<Place> running = placesIn(offer.getRunningShapesList());
+    Set<Written> inUse = new HashSet<>(history.entries());
+    running.forEach(it -> inUse.add(Written.by(it.asWritten())));
+    List<Place> changed =
+        placesIn(offer.getShapesList()).stream()
+            .filter(it -> !inUse.contains(Written.by(it.asWritten())))
+            .toList();
+    admit(offer, history.with(running).doubtsAbout(changed));
+  }
+
+  private void admit(ShapeOffer offer, List<Objection> doubts) {
     List<Place> places = placesIn(offer.getShapesList());
     List<Place> running = placesIn(offer.getRunningShapesList());
     // An earlier release has recorded fewer of the running code's places.
@@ -52,7 +71,7 @@ final class RecordedShapes {
             ? List.of()
             : Stream.concat(
                     known.objectionsTo(places, offer.getTypesWithComputedFieldsList()).stream(),
-                    known.doubtsAbout(places).stream())
+                    doubts.stream())
                 .toList();
     List<Objection> binding =
         objections.stream().filter(it -> mayHaveValues(it.earlier(), offer, stillWritten)).toList();

@@ -37,6 +37,9 @@ public final class Registry implements ObjectType {
   /** The key of the row that has the {@link RecordedShapes}. */
   public static final ByteString SHAPES = RecordedShapes.ROW;
 
+  /** The key of the row that has the {@link RecordedMigrations}. */
+  public static final ByteString MIGRATIONS = RecordedMigrations.ROW;
+
   private static final Set<String> READS =
       Set.of(RegistryCalls.CURRENT, RegistryCalls.PIECE, RegistryCalls.CONFIRMED);
   private static final Set<String> METHODS =
@@ -117,7 +120,7 @@ public final class Registry implements ObjectType {
   /** The shapes of code that a deploy has replaced meanwhile must not be recorded again. */
   private static ByteString admit(ShapeOffer offer, TurnState state) {
     if (offer.getDeployment() == present(state).getNumber()) {
-      new RecordedShapes(state).admit(offer);
+      new RecordedShapes(state).admitStart(offer);
       new RecordedMigrations(state).admitStart(offer);
     } else if (!offer.getIsDeployed()) {
       throw new CodeRefused("a deploy has come in between");
@@ -200,7 +203,7 @@ public final class Registry implements ObjectType {
       throw new CodeRefused(
           "another deploy has come in between. See ./tenure status, and try again");
     }
-    new RecordedShapes(state).admit(signed.getShapes());
+    new RecordedShapes(state).admitDeploy(signed.getShapes());
     new RecordedMigrations(state).admitDeploy(signed.getShapes());
     deleteAllBut(kept, Deployments.kept(present), state);
     state.put(DEPLOYMENT, signed.toBuilder().clearShapes().build().toByteString());

@@ -17,7 +17,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Versions of the cell wallet.state follow each other. A type is written as "name:scalar …". */
+/**
+ * Versions of the cell wallet.state follow each other. A type is written as "name:scalar …", and a
+ * question mark follows the name of a doubted member.
+ */
 class RecordedShapesTest {
   private static final String ACCEPTED = "";
   private static final StoredWork IDLE = StoredWork.newBuilder().addTypes("wallet").build();
@@ -188,6 +191,54 @@ class RecordedShapesTest {
     assertThat(verdictOn(cell("id:number note:text"))).contains("'id' was stored as text");
   }
 
+  @Test
+  void aMemberIsDoubted_aDeployIsRefused_butNoHostsStart() {
+    accept(cell("id:text"));
+    ShapeOffer.Builder doubted = cell("id:text limit?:number");
+
+    assertThat(verdictOn(doubted)).contains("a constructor may override it");
+    new RecordedShapes(state).admitStart(doubted.build());
+    accept(doubted);
+  }
+
+  @Test
+  void theOldTypeOfARecordedMigrationHasADoubtedMember_theSameCodeIsAccepted() {
+    accept(cell("euros:number"), cell("euros:number limit:number", "cents:number limit:number"));
+    ShapeOffer.Builder same = cell("euros:number limit?:number", "cents:number limit?:number");
+
+    new RecordedShapes(state).admitStart(same.build());
+    accept(same);
+  }
+
+  @Test
+  void aMethodThatIsNoLongerSentHasADoubtedMember_theRunningCodeIsAccepted() {
+    accept(message(1, "id:text"));
+
+    accept(
+        replacing(message(0, "id:text limit:number"), message(0, "id:text limit?:number"), BUSY));
+  }
+
+  /** Expected to fail: see journal/bugs/overridden-initializer-is-believed.md. */
+  @Test
+  void aDoubtedMembersClassCameLaterThanItsField_theDeployIsRefused_expectedToFail() {
+    accept(cell("id:text"), offerOf(holdingAVoucher("cents:number")));
+
+    assertThat(verdictOn(offerOf(holdingAVoucher("cents:number left?:number"))))
+        .isEqualTo(ACCEPTED);
+  }
+
+  private static Place holdingAVoucher(String type) {
+    List<Shape> table = new ArrayList<>(table(type));
+    table.add(table.getFirst());
+    table.add(new Shape.Scalar("text"));
+    Map<String, Shape.Member> members =
+        Map.of(
+            "voucher", new Shape.Member(table.size() - 2, Shape.IfAbsent.IMPLIED),
+            "id", new Shape.Member(table.size() - 1, Shape.IfAbsent.IMPLIED));
+    table.set(0, new Shape.Struct(members, OptionalInt.empty()));
+    return place(Place.Kind.CELL, 1, Map.of(1, table));
+  }
+
   private void forget(String name, ShapeOffer.Builder running, ShapeOffer.Builder waiting) {
     new RecordedShapes(state).forget(List.of(name), replacing(running, waiting, IDLE).build());
   }
@@ -212,7 +263,7 @@ class RecordedShapesTest {
 
   private String verdictOn(ShapeOffer.Builder offer) {
     try {
-      new RecordedShapes(state).admit(offer.build());
+      new RecordedShapes(state).admitDeploy(offer.build());
       return ACCEPTED;
     } catch (CodeRefused e) {
       return e.getMessage();
@@ -255,7 +306,8 @@ class RecordedShapesTest {
     for (String member : type.split(" ", -1)) {
       String[] parts = member.split(":", 2);
       table.add(new Shape.Scalar(parts[1]));
-      members.put(parts[0], new Shape.Member(table.size(), Shape.IfAbsent.IMPLIED));
+      var plain = new Shape.Member(table.size(), Shape.IfAbsent.IMPLIED);
+      members.put(parts[0].replace("?", ""), parts[0].endsWith("?") ? plain.doubted() : plain);
     }
     table.addFirst(new Shape.Struct(members, OptionalInt.empty()));
     return table;
