@@ -234,17 +234,24 @@ final class ObjectsCommand {
       tellThatNothingIsCompared(e);
       return;
     }
-    var migrations = new PastMigrations(running);
-    for (String object : objects) {
-      migrations.requireUsable(object, states);
-    }
     if (isWithoutCode) {
       requireNoFields(running);
       return;
     }
+    StateTable registry;
+    try {
+      registry = past.withRegistry();
+    } catch (BackupException e) {
+      tellThatNothingIsCompared(e);
+      return;
+    }
+    PastMigrations migrations = PastMigrations.of(registry, running);
+    for (String object : objects) {
+      migrations.requireUsable(object, states);
+    }
     PastShapes shapes;
     try {
-      shapes = PastShapes.of(past.withRegistry(), running);
+      shapes = PastShapes.of(registry, running);
     } catch (BackupException e) {
       tellThatNothingIsCompared(e);
       return;
@@ -260,7 +267,9 @@ final class ObjectsCommand {
 
   private void requireNoFields(List<TypeFields> running) throws BackupException {
     Set<String> types = objects.stream().map(ObjectsCommand::typeOf).collect(Collectors.toSet());
-    if (running.stream().anyMatch(it -> types.contains(it.type()) && !it.fields().isEmpty())) {
+    if (running.stream()
+        .filter(it -> types.contains(it.type()))
+        .anyMatch(it -> !it.fields().isEmpty() || !it.migrations().isEmpty())) {
       throw new BackupException(
           "a jurisdiction's place has no record of the values' shapes, so nothing was changed. Give"
               + " the cluster's own place, and this one with --place-of. Or give --forget-shapes if"

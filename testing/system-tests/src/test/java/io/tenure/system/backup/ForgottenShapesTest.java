@@ -28,9 +28,24 @@ class ForgottenShapesTest {
       Clusters.start(
           "forgotten-shapes",
           "--app="
-              + TestJars.write(work.resolve("first.jar"), Map.of(), Purse.class, Drawer.class));
+              + TestJars.write(
+                  work.resolve("first.jar"), Map.of(), Purse.class, Drawer.class, Tenant.class));
 
   ForgottenShapesTest() throws IOException {}
+
+  @Test
+  void aMigrationHasTheObjectsName_itIsSetBack() {
+    Client edge = cluster.edge("a");
+    var tenant = new Name("tenant", "acme");
+    Path backup = work.resolve("tenants");
+    edge.insist(tenant.post("add", "{}").withKey("first")).value();
+    tenure.succeed("backup", backup, urlOf(cluster));
+    edge.insist(tenant.post("add", "{}").withKey("second")).value();
+
+    tenure.succeed("restore", backup, "--object=tenant/acme", urlOf(cluster));
+
+    assertThat(edge.insist(tenant.post("add", "{}").withKey("third")).value().asInt()).isEqualTo(2);
+  }
 
   @Test
   void aDeployHasForgottenAShape_noObjectIsSetBackToIt_unlessTheOperatorSaysSo()
