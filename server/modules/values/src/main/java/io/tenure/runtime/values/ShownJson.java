@@ -52,9 +52,6 @@ public final class ShownJson {
   private static final Set<String> NO_NUMBERS = Set.of("NaN", "Infinity", "-Infinity");
   private static final Pattern WHOLE_NUMBER = Pattern.compile("-?[0-9]+");
 
-  /** A member that was unset and is none of these has been edited. */
-  private static final Set<String> EMPTY = Set.of("null", "false", "0", "0.0", "\"\"", "[]", "{}");
-
   private static final Set<Class<?>> EMPTY_IF_NULL =
       Set.of(
           Optional.class,
@@ -204,8 +201,7 @@ public final class ShownJson {
           try {
             if (index < 0) {
               // The reader skips it, and asks only whether it is null or unset.
-              if (unshown.contains(new Unshown(Unshown.UNSET, name))
-                  && EMPTY.contains(value.toString())) {
+              if (unshown.contains(Unshown.unset(name, value.toString()))) {
                 notes.addUnset(out.size());
               }
               out.writeByte(value.equals(Tree.NULL) ? Tag.NULL : Tag.TRUE);

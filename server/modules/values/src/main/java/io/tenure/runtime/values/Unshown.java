@@ -29,10 +29,17 @@ public record Unshown(String kind, String place) {
   /** A null beside an {@code Optional} or the like, which is shown as null if it is empty. */
   public static final String NULL = "null";
 
-  /** Every member of that name had its empty default, so that older code may drop it. */
-  static final String UNSET = "unset";
-
+  private static final String UNSET = "unset ";
   private static final String BETWEEN = " at ";
+
+  /**
+   * Every member of that name had its empty default, so that older code may drop it. The note names
+   * that default, since an edit may put another empty value in its place.
+   */
+  static Unshown unset(String member, String json) {
+    // Many tools write 0.0 back as 0.
+    return new Unshown(UNSET + (json.equals("0.0") ? "0" : json), member);
+  }
 
   /** The reverse of {@link #toString}. Empty for any other note. */
   public static Optional<Unshown> parse(String note) {
@@ -49,7 +56,7 @@ public record Unshown(String kind, String place) {
 
   /** Whether a part that has no declared type would come back as something else. */
   public boolean needsAType() {
-    return !kind.equals(UNSET) && !kind.equals(NULL);
+    return !kind.startsWith(UNSET) && !kind.equals(NULL);
   }
 
   /** Continues a sentence about the value or a part of it. */

@@ -49,8 +49,10 @@ public final class ValueJson {
   /** The place of each record or instance of a class, by its offset. */
   private final Map<Integer, String> structs = new HashMap<>();
 
-  /** The offsets of all members' values, by their names. */
-  private final Map<String, List<Integer>> members = new LinkedHashMap<>();
+  /** A member's value lies at the offset in the bytes, and between the positions in the text. */
+  private record Member(int offset, int from, int to) {}
+
+  private final Map<String, List<Member>> members = new LinkedHashMap<>();
 
   private final Set<String> placesOfNulls = new HashSet<>();
 
@@ -160,11 +162,23 @@ public final class ValueJson {
         .forEach(it -> unshown.add(new Unshown(Unshown.CONSTANT, structs.get(it))));
     if (notes.writer() == Notes.Writer.KNEW_DEFAULTS) {
       members.forEach(
-          (name, offsets) -> {
-            if (offsets.stream().allMatch(notes::isUnset)) {
-              unshown.add(new Unshown(Unshown.UNSET, name));
+          (name, all) -> {
+            if (all.stream().allMatch(it -> notes.isUnset(it.offset()))) {
+              noteUnset(name, all);
             }
           });
+    }
+  }
+
+  /** If they have different defaults, one could be edited to that of another. */
+  private void noteUnset(String name, List<Member> all) {
+    List<Unshown> defaults =
+        all.stream()
+            .map(it -> Unshown.unset(name, text.substring(it.from(), it.to())))
+            .distinct()
+            .toList();
+    if (defaults.size() == 1) {
+      unshown.addAll(defaults);
     }
   }
 
@@ -208,8 +222,12 @@ public final class ValueJson {
   private void addMember() {
     String name = in.readText();
     JsonText.quote(name, text).append(':');
-    members.computeIfAbsent(name, _ -> new ArrayList<>()).add(in.position());
+    int offset = in.position();
+    int from = text.length();
     at(name, this::addValue);
+    members
+        .computeIfAbsent(name, _ -> new ArrayList<>())
+        .add(new Member(offset, from, text.length()));
   }
 
   private void addOfSubtype(String name) {

@@ -315,6 +315,22 @@ class EditedJavaValueTest {
     }
   }
 
+  record Subscriber(String name, Boolean mayBeMailed, Integer limit, double rate) {}
+
+  @Test
+  void anUnsetMemberIsEditedToAnotherEmptyValue_itCountsAsSet() {
+    ValueCodec older = codecOf(new Named(""));
+    var unset = new Subscriber("ann", null, null, 0);
+
+    assertThat(older.decode(edit(unset, ":0.0", ":0"))).isEqualTo(new Named("ann"));
+    for (ByteString set :
+        List.of(
+            edit(unset, "Mailed\":null", "Mailed\":false"),
+            edit(unset, "limit\":null", "limit\":0"))) {
+      assertThatThrownBy(() -> older.decode(set)).isInstanceOf(UnfitValue.class);
+    }
+  }
+
   @Test
   @SuppressWarnings("NullOptional")
   void anOptionalIsNull_itIsRefused() {
