@@ -2,6 +2,7 @@ package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.api.DurableMap;
 import io.tenure.api.DurableObject;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.Rejected;
@@ -34,6 +35,8 @@ class SqlMigrationTest {
    * replacement.
    */
   public static final class Shop extends DurableObject {
+    private final DurableMap<String> clerks = map("clerks", String.class);
+
     public Shop() {
       int version = 0;
       for (String script : config("migrations").lines().toList()) {
@@ -88,6 +91,13 @@ class SqlMigrationTest {
     public void closeWithAFarewell() {
       deleteObject();
       emit(sql().query(Long.class, "SELECT count(*) FROM goods"));
+    }
+
+    public void closeAndTidy() {
+      deleteObject();
+      clerks.put("ann", "Ann");
+      clerks.remove("ann");
+      var _ = sql().query(Long.class, "SELECT count(*) FROM goods");
     }
 
     public void readAndThrow(String statement) {
@@ -182,6 +192,14 @@ class SqlMigrationTest {
   void aTurnDeletesItsObjectAndEmitsWhatItReads_itLeavesNoDatabase() {
     fill(1);
     bench.call(OBJECT, "closeWithAFarewell", Map.of());
+
+    assertThat(readAsOperator(TOTAL)).contains("has no database");
+  }
+
+  @Test
+  void aTurnDeletesItsObjectAndRemovesWhatItStoresThen_itLeavesNoDatabase() {
+    fill(1);
+    bench.call(OBJECT, "closeAndTidy", Map.of());
 
     assertThat(readAsOperator(TOTAL)).contains("has no database");
   }

@@ -13,6 +13,7 @@ import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.runtime.scheduling.TurnThread;
+import io.tenure.wire.StateKeys;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,7 +39,7 @@ public final class GuardedState implements TurnState {
   private boolean mayUseSockets;
   private boolean isReadersTimer;
   private String whoMayNotWrite = "a constructor or a @ReadOnly method";
-  private boolean hasWrittenSinceDeletion;
+  private boolean hasWritten;
 
   /** Null until the code writes something. */
   private WriteTally tally;
@@ -186,7 +187,7 @@ public final class GuardedState implements TurnState {
   /** The change writes or sends so many bytes. None of that makes the object exist. */
   public void changeRawSockets(int bytes, Consumer<RawSocketState> change) {
     boolean wasWritable = writable;
-    boolean hadWritten = hasWrittenSinceDeletion;
+    boolean hadWritten = hasWritten;
     writable |= mayUseSockets;
     try {
       admitWrite(bytes);
@@ -195,7 +196,7 @@ public final class GuardedState implements TurnState {
       throw remember(e);
     } finally {
       writable = wasWritable;
-      hasWrittenSinceDeletion = hadWritten;
+      hasWritten = hadWritten;
     }
   }
 
@@ -216,11 +217,13 @@ public final class GuardedState implements TurnState {
   }
 
   /**
-   * Whether the code has written, emitted or sent anything. After it has deleted the object, only
-   * later rows count, since nothing else brings that back.
+   * Whether the code has written, emitted or sent anything. After a deletion the object must have a
+   * row again, since nothing else brings it back.
    */
-  public boolean hasWrittenSinceDeletion() {
-    return hasWrittenSinceDeletion;
+  public boolean leavesWrittenObject() {
+    return hasWritten
+        && (!state.deletesObject()
+            || !range(ByteString.EMPTY, StateKeys.LASTING, 1, /* downwards= */ false).isEmpty());
   }
 
   /** Null if nothing went wrong. */
@@ -379,7 +382,6 @@ public final class GuardedState implements TurnState {
   @Override
   public void deleteObject() {
     admitWrite(0);
-    hasWrittenSinceDeletion = false;
     try {
       state.deleteObject();
     } catch (Error e) {
@@ -505,7 +507,7 @@ public final class GuardedState implements TurnState {
 
   private void admitWriteOf(ByteString key, int bytes) {
     countWrite(key, bytes);
-    hasWrittenSinceDeletion |= key != null || !state.deletesObject();
+    hasWritten = true;
     state.noteChange();
   }
 

@@ -173,7 +173,7 @@ public final class ObjectSql implements SqlEngine.Database {
    */
   @Override
   public void save(GuardedState state) {
-    if (turn != null && (turn.hasWritten() || state.hasWrittenSinceDeletion())) {
+    if (turn != null && (turn.hasWritten() || state.leavesWrittenObject())) {
       // The deletion is not saved yet, so a commit of their own would meet the old database.
       if (!state.deletesObject()) {
         turn.saveLargeMigrationsFirst();
