@@ -7,8 +7,6 @@ import io.tenure.backup.archive.Times;
 import io.tenure.backup.storage.BackupStorage;
 import io.tenure.wire.Restore;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,14 +75,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Option(names = "--release", description = "Ends the hold of a cluster that has this backup.")
   private boolean releases;
 
-  // Lets a jurisdiction's objects be larger than memory. Off because this machine may lie outside.
-  // Give it on one that lies inside. See journal/bugs/restore-unpacks-a-jurisdictions-objects.md.
-  @Option(
-      names = "--unpack-in",
-      paramLabel = "FOLDER",
-      description =
-          "Where the temporary files of a jurisdiction's objects may lie. They are otherwise kept in memory.")
-  private Path confinement;
+  @Mixin private ScratchOptions scratchOptions;
 
   @Mixin private MomentOptions when;
   @Mixin private ObjectsCommand objects;
@@ -121,7 +112,7 @@ public final class RestoreCommand implements Callable<Integer> {
       backup.verify();
       System.out.println("The backup is sound: " + backup.manifest.summary() + ".");
     } else if (objects.isGiven()) {
-      try (Scratch scratch = newScratch()) {
+      try (Scratch scratch = scratchOptions.open()) {
         objects.restoreFrom(backup, clusterOptions, scratch);
       }
     } else if (releases) {
@@ -146,20 +137,16 @@ public final class RestoreCommand implements Callable<Integer> {
     } else if (!when.isGiven()) {
       throw new BackupException("this place holds an archive. Give --at TIME, or --at latest");
     } else if (objects.isGiven()) {
-      try (Scratch scratch = newScratch()) {
+      try (Scratch scratch = scratchOptions.open()) {
         objects.restoreFrom(place, when, clusterOptions, scratch);
       }
     } else {
       Moment moment = when.momentFor(begunFrom(place), place);
       System.out.printf("Rebuilding the cluster as of %s.%n", Times.instant(moment.time()));
-      try (Scratch scratch = newScratch()) {
+      try (Scratch scratch = scratchOptions.open()) {
         useBackup(moment.extract(Selection.EVERYTHING, scratch));
       }
     }
-  }
-
-  private Scratch newScratch() throws IOException {
-    return confinement == null ? new Scratch() : new Scratch(() -> confinement);
   }
 
   /** What an earlier run has begun. The cluster is asked only if that matters for the moment. */
@@ -186,9 +173,6 @@ public final class RestoreCommand implements Callable<Integer> {
         Stream.of(onlyVerifies, objects.isGiven(), releases, fillsCluster).filter(it -> it).count()
             <= 1,
         "--verify-only, --object and --release go neither together nor with --hold, --replace or --region.");
-    require(
-        confinement == null || Files.isDirectory(confinement),
-        "--unpack-in takes a folder that exists.");
     require(!holds || !replaces, "Give either --hold or --replace.");
     objects.mistake(when.isGiven()).ifPresent(mistake -> require(false, mistake));
   }

@@ -42,6 +42,8 @@ public final class Scratch implements AutoCloseable {
   /** Null until something is confined. */
   private volatile Path confined;
 
+  private volatile boolean confinesAll;
+
   public Scratch() throws IOException {
     this(Scratch::inMemory);
   }
@@ -66,8 +68,17 @@ public final class Scratch implements AutoCloseable {
   }
 
   /** No file has this name yet. Once anything is confined, so is this, as it may be a part. */
-  public Path newPath() {
-    return (confined != null ? confined : folder).resolve(newName());
+  public Path newPath() throws IOException {
+    try {
+      return parent(confinesAll || confined != null).resolve(newName());
+    } catch (BackupException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /** For a command that makes files before it knows whose objects they hold. */
+  public void confineAll() {
+    confinesAll = true;
   }
 
   public BackupStorage newFolder(boolean isConfined) throws BackupException, IOException {

@@ -21,6 +21,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AutoClose;
@@ -141,6 +143,22 @@ class DivergedCopyTest {
     assertThat(tenure.succeed("restore", archive, "--place-of=eu=" + own, at, object, urlOf(live)))
         .contains("unpacked in memory");
     assertThat(totalOf(inside, live.edge("a"))).isOne();
+  }
+
+  @Test
+  @Order(7)
+  void aJurisdictionsLargeObjectIsImported_itIsUnpackedInMemory() throws IOException {
+    String entries =
+        IntStream.range(0, 4)
+            .mapToObj(i -> "{\"cell\":\"c%d\",\"value\":\"%s\"}".formatted(i, "x".repeat(600_000)))
+            .collect(Collectors.joining(","));
+    Path lines =
+        Files.writeString(
+            work.resolve("large.jsonl"),
+            "{\"entries\":[%s],\"object\":\"counter/eu/large\"}".formatted(entries));
+
+    assertThat(tenure.succeed("import", lines, "--keep-unknown-fields", urlOf(live)))
+        .contains("unpacked in memory");
   }
 
   @Test

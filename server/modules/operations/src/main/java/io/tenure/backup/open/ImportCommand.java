@@ -5,6 +5,7 @@ import io.tenure.backup.BackupException;
 import io.tenure.backup.ClusterOptions;
 import io.tenure.backup.DueAlarms;
 import io.tenure.backup.Scratch;
+import io.tenure.backup.ScratchOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,6 +66,8 @@ public final class ImportCommand implements Callable<Integer> {
       description = "Takes cells, maps and logs that the deployed code does not declare.")
   private boolean keepsUnknownFields;
 
+  @Mixin private ScratchOptions scratchOptions;
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -80,7 +83,7 @@ public final class ImportCommand implements Callable<Integer> {
       return fail(
           "%s holds no complete export: it has no %s".formatted(path, ExportCommand.SUMMARY));
     }
-    try (var scratch = new Scratch()) {
+    try (var scratch = scratchOptions.open()) {
       return load(isFolder, scratch).map(ImportCommand::fail).orElse(0);
     } catch (BackupException e) {
       return fail(e.getMessage());
@@ -95,6 +98,10 @@ public final class ImportCommand implements Callable<Integer> {
     Summary summary = isFolder ? summaryOfExport() : new Summary("", 0);
     RestoreClient cluster = clusterOptions.connectToEdges();
     var types = new TargetTypes(TargetTypes.runningIn(cluster), keepsUnknownFields);
+    // A line may name its object last, when its entries are in files already.
+    if (hasJurisdictions(cluster)) {
+      scratch.confineAll();
+    }
     var terms = new LineReader.Terms(types, dueAlarms, regions, summary.cluster());
     Path file = isFolder ? path.resolve(ExportCommand.OBJECTS) : path;
     try (var lines = new LineReader(file, firstLine, terms, scratch)) {
@@ -118,6 +125,15 @@ public final class ImportCommand implements Callable<Integer> {
                   lines.objects(),
                   summary.objects(),
                   ExportCommand.SUMMARY));
+    }
+  }
+
+  private static boolean hasJurisdictions(RestoreClient cluster)
+      throws BackupException, InterruptedException {
+    try {
+      return !cluster.status().jurisdictions().isEmpty();
+    } catch (RestoreClient.Failed e) {
+      throw new BackupException(e.getMessage());
     }
   }
 
