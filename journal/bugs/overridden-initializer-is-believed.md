@@ -5,7 +5,7 @@
 - **Cause:** Only a parameter with the member's own name cast doubt on a nonzero initializer.
 - **Fix:** `ConstructorCode` trusts one pattern, the fixed assignment that an initializer makes, and doubts any other use of the field by code that a constructor can reach. The doubt goes with the offered shape, and is never recorded. It refuses only a deploy, and only for a place whose shape is neither recorded nor in use. A host's start never asks. Readers and restores ignore it.
 - **Cost:** A deploy asks for `@WhenAbsent` in some harmless cases, as when all constructors call one `init()`, or an initializer reads another field.
-- **What is left:** Code that gets the instance as an `Object` or an interface, or that uses reflection, is not followed. A new jar in `--app` is not checked. Neither is a field that has ever had a shape without the member's class (an expected failure in `RecordedShapesTest`).
+- **What is left:** Code that gets the instance as an `Object` or an interface, or that uses reflection, is not followed. A new jar in `--app` is not checked. Neither is a field that has ever had a shape without the member's class. `JavaPlacesTest` and `RecordedShapesTest` have expected failures, and the scripts are `operator-limits/deploy-misses-*.js`.
 - **Test:** `JavaPlacesTest`, and the scripts `third-fixes/deploy-*.js` and `third-fixes/upgrade-with-the-same-jar-serves-no-objects.js`.
 
 ## What was tried before

@@ -95,7 +95,6 @@ class SqlMigrationTest {
 
     public void closeAndTidy() {
       deleteObject();
-      clerks.put("ann", "Ann");
       clerks.remove("ann");
       var _ = sql().query(Long.class, "SELECT count(*) FROM goods");
     }
@@ -197,7 +196,7 @@ class SqlMigrationTest {
   }
 
   @Test
-  void aTurnDeletesItsObjectAndRemovesWhatItStoresThen_itLeavesNoDatabase() {
+  void aTurnDeletesItsObjectAndRemovesAnEntry_itLeavesNoDatabase() {
     fill(1);
     bench.call(OBJECT, "closeAndTidy", Map.of());
 

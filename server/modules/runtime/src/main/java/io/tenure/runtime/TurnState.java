@@ -83,6 +83,11 @@ public interface TurnState {
     return false;
   }
 
+  /** Whether there is such a deletion, and the object has got no row since. */
+  default boolean leavesObjectDeleted() {
+    return false;
+  }
+
   /**
    * Whether the object existed before this turn and its transaction, and neither has deleted it. It
    * may have to load a row.

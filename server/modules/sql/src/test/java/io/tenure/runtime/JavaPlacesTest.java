@@ -240,6 +240,33 @@ class JavaPlacesTest {
         .contains("'rate'");
   }
 
+  /** Expected to fail: see journal/bugs/overridden-initializer-is-believed.md. */
+  @Test
+  void aConstructorOverridesAMemberThroughAnInterface_itIsDoubted_expectedToFail()
+      throws IOException {
+    String source =
+        """
+        interface Funded {
+          void set(int to);
+          default void fund(int to) { set(to); }
+        }
+        public static class Account implements Funded {
+          String id;
+          %s
+          Account() {}
+          Account(String plan) { fund(plan.length()); }
+          public void set(int to) { %s }
+        }
+        public static class Bank extends DurableObject {
+          final Cell<Account> account = cell("account", Account.class);
+        }
+        """;
+    var history = ShapeHistory.EMPTY.with(load(source.formatted("", "")).places());
+    List<Place> added = load(source.formatted("int limit = 10;", "limit = to;")).places();
+
+    assertThat(history.doubtsAbout(added)).isEmpty();
+  }
+
   private List<Place> placesOfAccount(String members, String body) throws IOException {
     String source =
         """

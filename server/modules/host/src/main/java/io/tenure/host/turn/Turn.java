@@ -658,6 +658,12 @@ public final class Turn implements TurnState {
   }
 
   @Override
+  public boolean leavesObjectDeleted() {
+    return rare.deletesObject
+        && range(ByteString.EMPTY, StateKeys.LASTING, 1, /* downwards= */ false).isEmpty();
+  }
+
+  @Override
   public boolean isOfExistingObject() {
     return !rare.deletesObject && (isKnownToExist || hasStoredRows());
   }

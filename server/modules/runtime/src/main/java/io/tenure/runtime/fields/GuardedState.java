@@ -13,7 +13,6 @@ import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.runtime.scheduling.TurnThread;
-import io.tenure.wire.StateKeys;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -221,9 +220,7 @@ public final class GuardedState implements TurnState {
    * row again, since nothing else brings it back.
    */
   public boolean leavesWrittenObject() {
-    return hasWritten
-        && (!state.deletesObject()
-            || !range(ByteString.EMPTY, StateKeys.LASTING, 1, /* downwards= */ false).isEmpty());
+    return hasWritten && !leavesObjectDeleted();
   }
 
   /** Null if nothing went wrong. */
@@ -358,6 +355,11 @@ public final class GuardedState implements TurnState {
   @Override
   public boolean deletesObject() {
     return state.deletesObject();
+  }
+
+  @Override
+  public boolean leavesObjectDeleted() {
+    return state.leavesObjectDeleted();
   }
 
   @Override

@@ -315,7 +315,7 @@ class EditedJavaValueTest {
     }
   }
 
-  record Subscriber(String name, Boolean mayBeMailed, Integer limit, double rate) {}
+  record Subscriber(String owner, Boolean mayBeMailed, Integer limit, double rate) {}
 
   @Test
   void anUnsetMemberIsEditedToAnotherEmptyValue_itCountsAsSet() {
