@@ -1,3 +1,4 @@
+import { collectEndedInstances } from "./guard.js";
 import type { Instance } from "./orders.js";
 import type { Owner } from "./turn.js";
 
@@ -45,7 +46,13 @@ export const lastingInstances = new Map<string, Kept>();
 
 export function dropLastingInstances(numbers: string[]): void {
   for (const number of numbers) {
-    lastingInstances.get(number)?.owner.timers!.dropAll();
+    const ended = lastingInstances.get(number);
+    if (ended) {
+      ended.owner.timers!.dropAll();
+      // Its last turn still refers to this record.
+      Reflect.deleteProperty(ended, "instance");
+    }
     lastingInstances.delete(number);
   }
+  collectEndedInstances();
 }

@@ -113,7 +113,6 @@ public final class CallingTurn {
   private Outcome refusal;
   private long deadlineNanos;
   private long ballotNanos;
-  private long sentNanos;
 
   /** Each is null unless it is under way. */
   private Exchange call;
@@ -220,9 +219,9 @@ public final class CallingTurn {
     return isAborted;
   }
 
-  /** Whether it was aborted at a named call that its alarm has {@linkplain AlarmKeys barred}. */
-  public boolean wantsNamedCall() {
-    return isOpen() && transaction.getProgress().getWantsNamedCall();
+  /** What an independent callee tells the saved work that has called it. */
+  public boolean mayHaveAppliedNamedCall() {
+    return request.isCalleeOfSavedWork() && AlarmKeys.areKept(keyedCalls(), earlier.log());
   }
 
   /** Null unless the turn has to end with this at a call, and not run again. */
@@ -248,11 +247,14 @@ public final class CallingTurn {
     if (breaksRuleOfNames() || AlarmKeys.areKept(keyedCalls(), earlier.log())) {
       return false;
     }
-    CallLog.Builder log = AlarmKeys.renewed(earlier.log());
+    saveIfChanged(AlarmKeys.renewed(earlier.log()), saved);
+    return true;
+  }
+
+  private void saveIfChanged(CallLog.Builder log, Turn saved) {
     if (!log.build().equals(earlier.log())) {
       earlier.save(log, request, saved);
     }
-    return true;
   }
 
   private List<KeyedCall> keyedCalls() {
@@ -471,22 +473,14 @@ public final class CallingTurn {
       transaction.getProgressBuilder().setWantsRootKeys(true);
       isAborted = true;
       resume.run();
-    } else if (wanted.isNamed() && origin.getBarsNamedCalls() && !seemsToOnlyRead(wanted)) {
-      transaction.getProgressBuilder().setWantsNamedCall(true);
-      isAborted = true;
-      resume.run();
     } else {
       address(outgoing, isPart);
-      announceAndSend(outgoing, id, isPart, resume);
-    }
-  }
-
-  private void announceAndSend(OutgoingCall outgoing, long id, boolean isPart, Runnable resume) {
-    Runnable send = () -> send(outgoing, id, isPart, resume);
-    if (wantsPlainWrite()) {
-      checkBeforeIndependentCall(outgoing, () -> (isAborted ? resume : send).run());
-    } else {
-      send.run();
+      Runnable send = () -> send(outgoing, id, isPart, resume);
+      if (wantsPlainWrite()) {
+        checkBeforeIndependentCall(outgoing, () -> (isAborted ? resume : send).run());
+      } else {
+        send.run();
+      }
     }
   }
 
@@ -496,8 +490,7 @@ public final class CallingTurn {
   }
 
   private void send(OutgoingCall outgoing, long id, boolean isPart, Runnable resume) {
-    sentNanos = context.nanoTime();
-    Duration left = Duration.ofNanos(deadlineNanos - sentNanos);
+    Duration left = Duration.ofNanos(deadlineNanos - context.nanoTime());
     long timeoutNanos =
         NANOSECONDS.convert(Collections.min(List.of(journal.wanted().timeout(), left)));
     callNumber = outgoing.number();
@@ -505,15 +498,8 @@ public final class CallingTurn {
         outgoing.exchange(
             timeoutNanos,
             reply -> {
-              if (reply.getProgress().getWantsNamedCall() && !origin.getBarsNamedCalls()) {
-                call = null;
-                hasAppliedPlainCall = true;
-                outgoing.allowNamedCalls();
-                announceAndSend(outgoing, id, isPart, resume);
-              } else {
-                answered(outgoing, id, isPart, reply);
-                resume.run();
-              }
+              answered(outgoing, id, isPart, reply);
+              resume.run();
             });
     call.start();
   }
@@ -542,7 +528,7 @@ public final class CallingTurn {
 
   /** Every independent call of a transaction passes here, at its root. */
   private boolean admits(KeyedCall call) {
-    isAborted = isAborted || !admission.admits(call, transaction.getKeysToRetryList());
+    isAborted = isAborted || !admission.admits(call, transaction);
     refusal = admission.refusal();
     return !isAborted;
   }
@@ -613,9 +599,6 @@ public final class CallingTurn {
       outgoing.passOnTime();
     }
     outgoing.setAge(age);
-    if (origin.getBarsNamedCalls()) {
-      outgoing.barNamedCalls();
-    }
     if (isPart) {
       TurnKeys own = request.keys();
       outgoing.makePartOf(transaction, hasAppliedPlainCall ? orSpare(own) : own, journal);
@@ -636,9 +619,6 @@ public final class CallingTurn {
       outgoing.deriveKeysFromRoot(transaction);
     }
     outgoing.setInsists(transaction.getKeysToRetryList().contains(outgoing.key()));
-    if (!outgoing.isKeyedByName && AlarmKeys.mayLose(outgoing.key(), transaction)) {
-      outgoing.barNamedCalls();
-    }
   }
 
   private TurnKeys independentKeys() {
@@ -680,9 +660,6 @@ public final class CallingTurn {
     } else if (plainCalls.accept(id, journal.wanted().callee(), reply, isPart)) {
       hasOutlivedKey |= reply.getStatus() == Status.KEY_EXPIRED || reply.getHasOutlivedKey();
       hasTimedOutCall |= OutgoingCall.isTimeout(reply);
-      if (OutgoingCall.isTimeout(reply) && deadlineNanos - context.nanoTime() < 2 * REPLY_NANOS) {
-        place.ranOutOfTime(sentNanos);
-      }
       lacksRoom = !place.tryToHold(reply.getValue().size());
       hasTimeFromCallee |= outgoing.bringsTime(reply);
       if (!isPart) {
@@ -804,6 +781,8 @@ public final class CallingTurn {
     }
     if (request.isOverAfter(outcome) && OwnCalls.areAllAmong(keyedCalls(), earlier.log())) {
       earlier.deleteRows(saved);
+    } else if (admission.tracksNamedCalls()) {
+      saveIfChanged(AlarmKeys.settle(keyedCalls(), earlier.log().toBuilder()), saved);
     }
     if (isOpen() && isRoot() && request.isSavedWork()) {
       recordAnswers(saved, outcome);
