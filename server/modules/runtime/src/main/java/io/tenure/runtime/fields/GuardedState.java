@@ -38,7 +38,7 @@ public final class GuardedState implements TurnState {
   private boolean mayUseSockets;
   private boolean isReadersTimer;
   private String whoMayNotWrite = "a constructor or a @ReadOnly method";
-  private boolean hasWrittenSinceDeletion;
+  private boolean hasWritten;
 
   /** Null until the code writes something. */
   private WriteTally tally;
@@ -186,7 +186,7 @@ public final class GuardedState implements TurnState {
   /** The change writes or sends so many bytes. None of that makes the object exist. */
   public void changeRawSockets(int bytes, Consumer<RawSocketState> change) {
     boolean wasWritable = writable;
-    boolean hadWritten = hasWrittenSinceDeletion;
+    boolean hadWritten = hasWritten;
     writable |= mayUseSockets;
     try {
       admitWrite(bytes);
@@ -195,7 +195,7 @@ public final class GuardedState implements TurnState {
       throw remember(e);
     } finally {
       writable = wasWritable;
-      hasWrittenSinceDeletion = hadWritten;
+      hasWritten = hadWritten;
     }
   }
 
@@ -216,11 +216,11 @@ public final class GuardedState implements TurnState {
   }
 
   /**
-   * Whether the code has written, emitted or sent anything. After it has deleted the object, only
-   * later rows count, since nothing else brings that back.
+   * Whether the code has written, emitted or sent anything. After a deletion the object must have a
+   * row again, since nothing else brings it back.
    */
-  public boolean hasWrittenSinceDeletion() {
-    return hasWrittenSinceDeletion;
+  public boolean leavesWrittenObject() {
+    return hasWritten && !leavesObjectDeleted();
   }
 
   /** Null if nothing went wrong. */
@@ -358,6 +358,11 @@ public final class GuardedState implements TurnState {
   }
 
   @Override
+  public boolean leavesObjectDeleted() {
+    return state.leavesObjectDeleted();
+  }
+
+  @Override
   public boolean isOfExistingObject() {
     try {
       return state.isOfExistingObject();
@@ -379,7 +384,6 @@ public final class GuardedState implements TurnState {
   @Override
   public void deleteObject() {
     admitWrite(0);
-    hasWrittenSinceDeletion = false;
     try {
       state.deleteObject();
     } catch (Error e) {
@@ -505,7 +509,7 @@ public final class GuardedState implements TurnState {
 
   private void admitWriteOf(ByteString key, int bytes) {
     countWrite(key, bytes);
-    hasWrittenSinceDeletion |= key != null || !state.deletesObject();
+    hasWritten = true;
     state.noteChange();
   }
 
