@@ -24,6 +24,9 @@ async function apps(tree = '.', names = ['Shops.java', 'shops.ts']) {
   return [jar, `${folder}/dist/objects.zip`];
 }
 
+/** The bundle of one file of this folder's types/. */
+const buildTypeScript = name => lib.build(path.resolve(__dirname, 'types', name));
+
 const orders = round => ['shop', 'store'].flatMap(type => KINDS.flatMap(kind => WAYS.map(way => ({ type, kind, way, id: `${round}-${type}-${kind}-${way}`, key: newKey() }))));
 const begin = async (node, order, seconds) => order.answer = await write(node, `${order.type}/${order.id}/begin`, { kind: order.kind, way: order.way }, { key: order.key, seconds });
 const linesOf = (node, order, role = 'card') => must(read(node, `card/${order.id}.${role}/lines`));
@@ -53,4 +56,4 @@ function verdict({ wrong, unfinished }, count) {
   return `each of ${count} orders was charged once, and finished with its first answer`;
 }
 
-module.exports = { ...lib, OLD, flags, setFlag, apps, orders, begin, linesOf, each, judge, verdict };
+module.exports = { ...lib, OLD, flags, setFlag, apps, buildTypeScript, orders, begin, linesOf, each, judge, verdict };

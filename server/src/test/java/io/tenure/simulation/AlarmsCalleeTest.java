@@ -43,6 +43,21 @@ class AlarmsCalleeTest {
           at("audit").independently().call(Office::add, (long) alarm.attempt());
           require(office.call(Office::poll));
         }
+        case "older" -> lockTwoAndThenOne();
+        case "declined" -> at("office").independently("pay").call(Office::debit);
+        case "declined below" -> office.call(Office::payByDebit);
+        case "charges, declined" -> at("office").independently("pay").call(Office::chargeAndDebit);
+        case "conflict", "conflict, named" -> {
+          boolean isOpen = office.call(Office::poll);
+          at("one").call(Office::add, 1L);
+          long seen = at("audit").call(Office::count);
+          at("audit").independently().call(Office::book, seen);
+          if (seen == 0 && alarm.name().endsWith("named")) {
+            at("card").independently("charge").call(Office::add, 1L);
+          }
+          at("two").call(Office::add, 1L);
+          require(isOpen);
+        }
         default -> throw new IllegalArgumentException(alarm.name());
       }
       add(1);
@@ -78,6 +93,31 @@ class AlarmsCalleeTest {
     public void payAndShip() {
       at("card").independently("charge").call(Office::add, 1L);
       at("stock").within(Duration.ofSeconds(4)).call(Office::count);
+    }
+
+    public void debit() {
+      if (!at("bank").independently().call(Office::poll)) {
+        throw new Rejected("declined");
+      }
+    }
+
+    public void payByDebit() {
+      at("card").independently("pay").call(Office::debit);
+    }
+
+    public void chargeAndDebit() {
+      at("broker").independently().call(Office::payAndShip);
+      debit();
+    }
+
+    private void lockTwoAndThenOne() {
+      at("two").call(Office::add, 1L);
+      try {
+        at("stock").within(Duration.ofSeconds(5)).call(Office::count);
+      } catch (CallFailed _) {
+        // The call only passes the time.
+      }
+      at("one").call(Office::add, 1L);
     }
 
     public boolean poll() {
@@ -181,6 +221,51 @@ class AlarmsCalleeTest {
     bench.world.runFor(600_000);
 
     assertThat(countOf("x")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"declined", "declined below"})
+  void aNamedCallIsRejectedAfterAnUnnamedOneOfItsOwn_theAlarmStartsAfresh(String way) {
+    begin(way);
+    add("bank");
+    bench.world.runFor(200_000);
+
+    assertThat(countOf("x")).isOne();
+  }
+
+  @Test
+  void aNamedCallIsRejectedAfterItHasLedToANamedOne_thatAppliesOnce() {
+    begin("charges, declined");
+    bench.world.runFor(200_000);
+
+    assertThat(countOf("card")).isOne();
+  }
+
+  @Test
+  void anOlderTurnAbortsItAfterACallThatItNeverRepeats_theAlarmStartsAfresh() {
+    abortOnce("conflict");
+
+    assertThat(countOf("x")).isOne();
+  }
+
+  @Test
+  void anOlderTurnAbortsItAfterANamedCallThatItNeverRepeats_theAlarmKeepsItsKeys() {
+    abortOnce("conflict, named");
+
+    assertThat(countOf("card")).isOne();
+    assertThat(countOf("x")).isZero();
+  }
+
+  private void abortOnce(String way) {
+    loseCallsTo("stock");
+    bench.call("office/older", "begin", Map.of("way", "older", "millis", 0));
+    bench.world.runFor(1000);
+    begin(way);
+    assertThat(countOf("audit")).isOne();
+    bench.world.runFor(20_000);
+    assertThat(countOf("older")).isOne();
+    add("office");
+    bench.world.runFor(200_000);
   }
 
   /** It should succeed, as no call has a name. See journal/bugs/barred-callee-books-twice.md. */

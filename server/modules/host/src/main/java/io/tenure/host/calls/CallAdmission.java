@@ -80,13 +80,13 @@ final class CallAdmission {
     }
     HookFailures.note(call, log);
     // A host of an earlier release would never say that a call is free of names.
-    if (tracksNamedCalls() && (!call.getName().isEmpty() || hasSixthFormat())) {
+    if (tracksNamedCalls() && (!call.getName().isEmpty() || notesEveryCall() || hasSixthFormat())) {
       AlarmKeys.note(call, transaction.getProgress().getKeyedCallsList(), log);
     }
     if (request.isCalleeOfSavedWork()) {
       OwnCalls.note(call, log);
     }
-    if (!log.build().equals(earlier.log())) {
+    if (earlier.needsSaving(log)) {
       root.saveUnfinished(turn -> earlier.save(log, request, turn));
     }
     return true;
@@ -96,7 +96,12 @@ final class CallAdmission {
     return request.alarm() != null || request.isCalleeOfSavedWork();
   }
 
-  private boolean hasSixthFormat() {
+  /** Whether every turn under the alarm's key has noted its unnamed calls too, on any host. */
+  boolean notesEveryCall() {
+    return earlier.log().getNotesEveryCall() || request.call.getOrigin().getNotesEveryCall();
+  }
+
+  boolean hasSixthFormat() {
     return root.tenancy().context().layout().map().getFormat() >= Formats.SIXTH;
   }
 

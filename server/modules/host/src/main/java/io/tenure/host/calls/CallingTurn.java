@@ -252,7 +252,7 @@ public final class CallingTurn {
   }
 
   private void saveIfChanged(CallLog.Builder log, Turn saved) {
-    if (!log.build().equals(earlier.log())) {
+    if (earlier.needsSaving(log)) {
       earlier.save(log, request, saved);
     }
   }
@@ -438,6 +438,8 @@ public final class CallingTurn {
         turn -> {
           if (alarm != null && alarm.callKey().isEmpty()) {
             alarm.keyIn(turn, spareKey);
+            saveIfChanged(
+                earlier.log().toBuilder().setNotesEveryCall(admission.hasSixthFormat()), turn);
           }
         });
   }
@@ -599,6 +601,7 @@ public final class CallingTurn {
       outgoing.passOnTime();
     }
     outgoing.setAge(age);
+    outgoing.setNotesEveryCall(admission.notesEveryCall());
     if (isPart) {
       TurnKeys own = request.keys();
       outgoing.makePartOf(transaction, hasAppliedPlainCall ? orSpare(own) : own, journal);
@@ -874,6 +877,10 @@ public final class CallingTurn {
       return;
     }
     hasAppliedPlainCall |= call != null && wantsPlainWrite();
+    if (admission.tracksNamedCalls()) {
+      // The next attempt may never repeat a call that this one has an answer to.
+      earlier.amend(AlarmKeys.settle(keyedCalls(), earlier.log().toBuilder()));
+    }
     close(List.of());
     renewJournal(/* keepsClock= */ mayHaveChangedOthers());
   }

@@ -35,6 +35,7 @@ public final class EarlierAttempts {
       ByteString.copyFrom(new byte[] {StateKeys.UNFINISHED_TURN});
 
   private CallLog log;
+  private boolean isAheadOfSaved;
 
   /** The rows that go once the turn is over. */
   private final Set<ByteString> rows;
@@ -102,9 +103,20 @@ public final class EarlierAttempts {
     return log;
   }
 
+  /** Changes the log in memory only, so it must be safe to lose the change. */
+  void amend(CallLog.Builder next) {
+    isAheadOfSaved = needsSaving(next);
+    log = next.build();
+  }
+
+  boolean needsSaving(CallLog.Builder next) {
+    return isAheadOfSaved || !next.build().equals(log);
+  }
+
   /** Puts the log into its row, or else into the next record of the request's key. */
   void save(CallLog.Builder next, CallingRequest request, TurnState state) {
     log = next.setRevision(log.getRevision() + 1).build();
+    isAheadOfSaved = false;
     if (request.isSavedWork()) {
       rows.add(rowOf(request));
       state.put(

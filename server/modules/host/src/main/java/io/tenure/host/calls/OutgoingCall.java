@@ -131,6 +131,10 @@ final class OutgoingCall {
     origin.setKeepsIndependentFailures(true);
   }
 
+  void setNotesEveryCall(boolean notes) {
+    origin.setNotesEveryCall(notes);
+  }
+
   void setAge(TurnAge age) {
     origin.setAge(age);
   }
@@ -251,7 +255,8 @@ final class OutgoingCall {
           keyed()
               .setAnswerBytes(reply.getValue().size())
               .setSeemsToOnlyRead(seemsToOnlyRead && reply.getStatus() != Status.OK)
-              .setIsFreeOfNames(name.isEmpty() && deniesNamedCalls(reply))
+              .setIsFreeOfNames(
+                  (name.isEmpty() || isTrustedFailure(reply)) && deniesNamedCalls(reply))
               .setHasSucceeded(reply.getStatus() == Status.OK)
               .setIsOldFailure(reply.getIsRepeat() && reply.getStatus() != Status.OK)
               .setChangedNothing(!mayHaveApplied(reply) && !reply.getMayHaveChangedOthers()));
@@ -292,6 +297,12 @@ final class OutgoingCall {
           case OK, KEY_EXPIRED, KEY_REUSED -> true;
           default -> isTimeout(reply);
         };
+  }
+
+  /** An earlier release, or a record that it has left, is silent about the callee's named calls. */
+  private boolean isTrustedFailure(Reply reply) {
+    return origin.getNotesEveryCall()
+        && (reply.getStatus() == Status.REJECTED || reply.getStatus() == Status.OBJECT_FAILED);
   }
 
   /**
