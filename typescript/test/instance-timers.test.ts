@@ -1,6 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { expect, test } from "vitest";
 import { InstanceTimers, Timer } from "../dist/worker/instance-timers.js";
+import * as moduleTimers from "../dist/worker/module-timers.js";
 import { turns } from "../dist/worker/running.js";
 import type { Turn } from "../dist/worker/turn.js";
 
@@ -58,6 +59,20 @@ test("a reader's message has nothing else to wait for, and the timer runs after 
 
   expect(ran).toEqual(["save"]);
   expect(timers.resumePostponed()).toBe(false);
+});
+
+test("a timer is postponed, and no module's timer hides that the turn waits for it", async () => {
+  const { set, awaitAfter } = debouncing(true);
+  const modules = setTimeout(() => {}, 60_000);
+  moduleTimers.restore();
+  moduleTimers.note(modules);
+
+  await awaitAfter(() => set("save"));
+
+  expect(modules.hasRef()).toBe(false);
+  expect(moduleTimers.restore()).toBe(true);
+  expect(modules.hasRef()).toBe(true);
+  clearTimeout(modules);
 });
 
 test("a writer's message awaits, and its timer runs meanwhile", async () => {

@@ -4,6 +4,7 @@
 
 import { AsyncLocalStorage } from "node:async_hooks";
 import * as real from "node:timers";
+import * as moduleTimers from "./module-timers.js";
 import { turns } from "./running.js";
 import type { Turn } from "./turn.js";
 
@@ -13,7 +14,7 @@ export const TIMER = "timer()";
 /** As in Node, which takes any other delay for 1. */
 const LONGEST_MILLIS = 2 ** 31 - 1;
 
-/** A turn may await a postponed timer after all, while a module keeps Node's loop going. */
+/** A turn may await a postponed timer after all, while a module's socket keeps Node's loop going. */
 const LONGEST_POSTPONEMENT_MILLIS = 2000;
 
 /** They lie above Node's own, since code may clear a timer by its number. */
@@ -196,6 +197,7 @@ export class InstanceTimers {
     const mayPostpone = !this.#isInFirstTurn && turns.getStore()?.isReaders();
     if (mayPostpone && [...this.#all, ...this.#changed].some(isLikeIt)) {
       this.#postponed.add(timer);
+      moduleTimers.setAllAside();
       timer.realTimer = real.setTimeout(run, LONGEST_POSTPONEMENT_MILLIS).unref();
     } else {
       run();

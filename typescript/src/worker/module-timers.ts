@@ -3,11 +3,13 @@
 
 import { createHook } from "node:async_hooks";
 
+type Timeout = NodeJS.Timeout & { _destroyed?: boolean };
+
 const FEWEST_BEFORE_PRUNING = 64;
 
-let timers: (NodeJS.Timeout & { _destroyed?: boolean })[] = [];
+let timers: Timeout[] = [];
 let mostBeforePruning = FEWEST_BEFORE_PRUNING;
-let setAside: NodeJS.Timeout[] | undefined;
+let setAside: Timeout[] | undefined;
 
 const loading = createHook({
   init(_id, kind, _trigger, resource) {
@@ -50,8 +52,10 @@ function setOneAside(timer: NodeJS.Timeout): void {
   }
 }
 
-/** A method may await what such a timer settles. */
-export function restore(): void {
-  setAside?.forEach((timer) => timer.ref());
+/** A method may await what such a timer settles. Returns whether any is still waiting. */
+export function restore(): boolean {
+  const waiting = setAside?.filter((timer) => !timer._destroyed) ?? [];
+  waiting.forEach((timer) => timer.ref());
   setAside = undefined;
+  return waiting.length > 0;
 }

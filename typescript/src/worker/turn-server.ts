@@ -56,7 +56,10 @@ export function serveTurns(): void {
 function endStuckTurn(): void {
   if (running!.hasReturned) {
     close(running!);
-  } else if (!turns.run(running!.turn, () => running!.turn.owner.timers?.resumePostponed())) {
+  } else if (
+    !turns.run(running!.turn, () => running!.turn.owner.timers?.resumePostponed()) &&
+    !moduleTimers.restore()
+  ) {
     fail(running!, new Violation("the method awaits something that can never happen"));
   }
 }

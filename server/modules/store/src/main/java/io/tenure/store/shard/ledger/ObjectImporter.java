@@ -19,8 +19,10 @@ import io.tenure.wire.Lease;
 import io.tenure.wire.ObjectPiece;
 import io.tenure.wire.Page;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Writes what {@code ObjectExporter} has read from another shard. Pieces may come in any order and
@@ -34,6 +36,13 @@ public final class ObjectImporter {
   private final AlarmIndex alarms;
   private final NameIndex names;
   private final DeadLetterIndex deadLetters;
+
+  /**
+   * The results' rows that pages have brought since the table had this index. No read sees them.
+   */
+  private final Set<ByteString> stagedResults = new HashSet<>();
+
+  private long stagedAtIndex;
 
   ObjectImporter(
       Table table,
@@ -104,6 +113,10 @@ public final class ObjectImporter {
 
   public void add(ExportPage page) {
     keys.adoptClock(Records.parse(KeyClock.parser(), page.getKeyClock()));
+    if (stagedAtIndex != table.appliedIndex()) {
+      stagedAtIndex = table.appliedIndex();
+      stagedResults.clear();
+    }
     page.getPiecesList().forEach(piece -> add(withoutSparedMarks(piece)));
   }
 
@@ -112,15 +125,20 @@ public final class ObjectImporter {
    * counts, whichever of the two comes first.
    */
   private ObjectPiece withoutSparedMarks(ObjectPiece piece) {
-    List<ObjectPiece.Row> rows = piece.getRowsList().stream().filter(it -> !isSpared(it)).toList();
-    return piece.toBuilder().clearRows().addAllRows(rows).build();
+    ObjectPiece.Builder kept = piece.toBuilder().clearRows();
+    for (ObjectPiece.Row row : piece.getRowsList()) {
+      if (!(RowKey.of(row.getKey().toByteArray()) instanceof RowKey.KeyResultRow)) {
+        kept.addRows(row);
+      } else if (!PurgeRules.isWithdrawn(row.getValue()) || !hasRow(row.getKey())) {
+        kept.addRows(row);
+        stagedResults.add(row.getKey());
+      }
+    }
+    return kept.build();
   }
 
-  private boolean isSpared(ObjectPiece.Row row) {
-    byte[] key = row.getKey().toByteArray();
-    return RowKey.of(key) instanceof RowKey.KeyResultRow
-        && PurgeRules.isWithdrawn(row.getValue())
-        && table.get(key) != null;
+  private boolean hasRow(ByteString key) {
+    return stagedResults.contains(key) || table.get(key.toByteArray()) != null;
   }
 
   public void add(ObjectPiece piece) {

@@ -40,7 +40,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Opaque keys in both formats: each is answered within its window, and refused for good after. */
 class HashedKeysTest {
@@ -86,8 +86,9 @@ class HashedKeysTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aBackupIsTakenWhileResultsAreHandedOn_noMarkReplacesOne(boolean isOutsideFirst) {
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aBackupIsTakenWhileResultsAreHandedOn_noMarkReplacesOne(
+      boolean isOutsideFirst, boolean isOneEntry) {
     String erased = new UUID(START_MILLIS << 16 | 0x7001, Long.MIN_VALUE).toString();
     String handedOn = new UUID(START_MILLIS << 16 | 0x7002, Long.MIN_VALUE).toString();
     var inside = new Home(new MemoryTable(), START_MILLIS);
@@ -102,7 +103,8 @@ class HashedKeysTest {
     var restored = new Home(new MemoryTable(), START_MILLIS);
 
     (isOutsideFirst ? List.of(home, inside) : List.of(inside, home))
-        .forEach(source -> source.restoreInto(restored));
+        .forEach(source -> source.restoreInto(restored, isOneEntry ? () -> {} : restored::commit));
+    restored.commit();
 
     restored.assertAnswers(List.of(handedOn));
     restored.assertRefuses(List.of(erased));
@@ -279,6 +281,10 @@ class HashedKeysTest {
 
     /** As if this shard's clock had lagged, and the backup had only just been taken. */
     void restoreInto(Home target) {
+      restoreInto(target, target::commit);
+    }
+
+    void restoreInto(Home target, Runnable afterEachPage) {
       var moved = new MovedObjects();
       List<ExportPage> pages = export();
       pages.forEach(page -> moved.note(1, page));
@@ -290,7 +296,7 @@ class HashedKeysTest {
           sent.addPieces(lag.removeFrom(moved.settled(1, piece)));
         }
         target.ledger.importer.add(sent.build());
-        target.commit();
+        afterEachPage.run();
       }
     }
 
