@@ -150,7 +150,10 @@ class DivergedCopyTest {
   void aJurisdictionsLargeObjectIsImported_itIsUnpackedInMemory() throws IOException {
     String entries =
         IntStream.range(0, 4)
-            .mapToObj(i -> "{\"cell\":\"c%d\",\"value\":\"%s\"}".formatted(i, "x".repeat(600_000)))
+            .mapToObj(
+                i ->
+                    "{\"cell\":\"c%d\",\"version\":1,\"value\":\"%s\"}"
+                        .formatted(i, "x".repeat(600_000)))
             .collect(Collectors.joining(","));
     Path lines =
         Files.writeString(

@@ -61,7 +61,8 @@ class ForgottenShapesTest {
     String before = "--at=" + Instant.now();
     edge.insist(Call.of("DELETE", purse.adminPath()).withKey("delete")).value();
     edge.insist(Call.of("DELETE", drawer.adminPath()).withKey("delete")).value();
-    Path second = TestJars.write(work.resolve("second.jar"), Map.of(), Relabelled.class);
+    Path second =
+        TestJars.write(work.resolve("second.jar"), Map.of(), Relabelled.class, Tenant.class);
     tenure.succeed(
         "deploy", second, "--forget=purse.balance", "--forget=drawer:sql-1", "--url=" + edge.url());
     edge.insist(purse.post("label", "{\"text\":\"five\"}").withKey("label")).value();
