@@ -277,4 +277,4 @@ So far about 210 of over 500 scripts have run once on 02eea3b8, in alphabetical 
 | Result | Scripts |
 |---|---|
 | The defect showed | `clients/one-query-of-plain-text-quarantines-its-object`, `cold-cluster-keeps-writes-waiting`, `hosts/leaked-descriptors-are-never-freed`, `hosts/leaking-effect-ends-every-host`, `large-upload-starves-at-a-busy-edge`, `members/kotlin-constant-that-becomes-a-property-is-refused`, `members/typescript-added-member-is-taken-for-a-rename` |
-| Not set up, for lack of a tool, a setting or cores | `clients/commented-certificate-still-signs-tokens`, `every-route-loses-packets`, `half-dead-link-gets-no-detour`, `honest-streams-arrive-whole`, `leader-that-cannot-replicate-stays`, `keys/old-host-loses-a-confirmed-sql-update`, `lossy-region-keeps-its-objects`, `late-host-keeps-leases-it-cannot-use`, `moving-partition-stops-a-shard`, `operator/backup-fails-at-its-end-on-a-cut-404`, `dead-letters-through-an-upgrade` |
+| Not set up, for lack of a tool, a setting or cores | `clients/commented-certificate-still-signs-tokens`, `every-route-loses-packets`, `half-dead-link-gets-no-detour`, `honest-streams-arrive-whole`, `leader-that-cannot-replicate-stays`, `lossy-region-keeps-its-objects`, `late-host-keeps-leases-it-cannot-use`, `moving-partition-stops-a-shard`, `operator/backup-fails-at-its-end-on-a-cut-404`, `dead-letters-through-an-upgrade` |
