@@ -32,6 +32,7 @@ public final class SpareSpace {
   private final LongSupplier nanoTime;
   private final BooleanSupplier tryToCheckpoint;
   private long checkedNanos;
+  private long checkpointedMerges;
 
   // Only the node's reclaiming thread uses the rest.
   private RocksTable.Reclaimed last = new RocksTable.Reclaimed(0, 0, 0);
@@ -55,6 +56,11 @@ public final class SpareSpace {
 
   /** To be called a few times a second, by one thread. The work is done on others. */
   public void tick(RocksTable table) {
+    // The next merge may need the space of the files that the last one has replaced.
+    long merges = table.merges();
+    if (merges != checkpointedMerges && table.isDiskTight() && tryToCheckpoint.getAsBoolean()) {
+      checkpointedMerges = merges;
+    }
     if (nanoTime.getAsLong() - checkedNanos >= CHECK_EVERY_NANOS) {
       checkedNanos = nanoTime.getAsLong();
       table.reclaim(nanoTime, this::checkpointIfWorthwhile);
@@ -86,10 +92,24 @@ public final class SpareSpace {
     logMayHoldDeletedRows &= logBytes >= LEAST_BYTES;
     return owedCheckpoints > 0
         || (logMayHoldDeletedRows && logBytes > tableBytes)
-        || bytesOnlyInCheckpoints() + now.expiredBytes() >= Math.max(LEAST_BYTES, tableBytes / 10);
+        || bytesOnlyInCheckpoints(folder) + now.expiredBytes()
+            >= Math.max(LEAST_BYTES, tableBytes / 10);
   }
 
-  private long bytesOnlyInCheckpoints() throws IOException {
+  /**
+   * The free space that a replica may spend on log for its peers. On a tight disk, the merged files
+   * that it keeps for them count as spent. It waits for the disk.
+   */
+  public static long bytesForPeers(Path folder, RocksTable table) {
+    long freeBytes = folder.toFile().getUsableSpace();
+    try {
+      return freeBytes - (table.isDiskTight() ? bytesOnlyInCheckpoints(folder) : 0);
+    } catch (IOException _) {
+      return freeBytes; // A checkpoint has just been replaced, and those files went with it.
+    }
+  }
+
+  private static long bytesOnlyInCheckpoints(Path folder) throws IOException {
     Path table = folder.resolve("table");
     Predicate<Path> hasLeftTable =
         file -> holdsRows(file) && Files.notExists(table.resolve(file.getFileName()));
