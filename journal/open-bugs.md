@@ -30,7 +30,7 @@ These give a wrong answer, or keep data that should be gone:
 | A reader's async message runs a timer that saves writers' edits, [and they are lost](bugs/readers-slow-message-drops-a-debounced-edit.md#what-is-open) | Set the timer after the last `await` | `instance-timers.test.ts` |
 | `erase --id` purges again if its edge died just after ordering the purge, and 128 purges have come since or the names differ | Check an erasure before the name is used again | None |
 | A copy of both feeds that passes over `withheld` [lacks objects](bugs/late-feed-deletes-living-objects.md) | Begin again at such a line | `ArchivePlacesTest` demands the member |
-| A constructor overrides an added member by reflection or through an interface, [which no deploy sees](bugs/overridden-initializer-is-believed.md) | Write a migration | None |
+| A constructor overrides an added member in a way [that no deploy sees](bugs/overridden-initializer-is-believed.md), or the jar comes by `--app` | Declare `@WhenAbsent` | `JavaPlacesTest`, `RecordedShapesTest` |
 | By reading, an erased object's key [stays as text](bugs/erase-keeps-a-key-of-43-characters.md) if the object moves during its purge | Keep personal data out of keys | None |
 | `restore --object` compares nothing with the code during the upgrade. `dev` can misread what is first written during a deploy. Code that drops a migration and has exactly the former type passes for a rollback. Calls between objects have no recorded shape | Run `check-values` | None |
 | A majority of wrong clocks misdates the history | Keep clocks right | `HistoryClockTest` |
