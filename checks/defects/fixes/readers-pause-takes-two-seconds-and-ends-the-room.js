@@ -3,13 +3,11 @@
 const { check, defect, control, say, sleep, until, THREE_NODES, SMALL, secured, token, bearer, call, build, source, raw } = require('./lib');
 
 check(async () => {
-  const edit = text => process.env.NO_INTERVAL ? text.replace(/^setInterval.*/m, '') : text;
-  const { a } = await secured(THREE_NODES, { ...SMALL, apps: [await build(source('tickers.ts'), { edit })] }), room = 'ticker/one', wrong = [];
+  const { a } = await secured(THREE_NODES, { ...SMALL, apps: [await build(source('tickers.ts'))] }), room = 'ticker/one', wrong = [];
   await call(a, `${room}/ping`);
   const writer = await raw(a, room, bearer(token('ann', `write:${room}`))), reader = await raw(a, room, bearer(token('bob', `read:${room}`)));
   writer.send('hello');
   await until(10, () => reader.got.includes('hello'), 'the first message');
-  if (process.env.NO_INTERVAL) for (const socket of [writer, reader]) socket.send('order'), await sleep(1000), say(socket.got.at(-1));
   for (const [who, socket, frames] of [['writer', writer, 3], ['reader', reader, 1], ['reader', reader, 3]]) {
     const began = Date.now();
     socket.got.length = 0;

@@ -29,7 +29,10 @@ export class Ticker extends DurableObject {
       this.sendText(socket, `order ${order}`);
     } else {
       this.#unsent.push(text);
-      if (!this.#isTicking) (this.#isTicking = true), void this.#tick();
+      if (!this.#isTicking) {
+        this.#isTicking = true;
+        void this.#tick();
+      }
     }
   }
 
