@@ -17,6 +17,6 @@ The unnamed calls below the failed one are made anew, as the manual says and as 
 
 ## What is left
 
-A call is still in doubt if the abort comes while the alarm waits for it, or for the callee that made it. That is the open case of the other entry: no answer, and no repeat.
+A call is still in doubt if the abort comes while the alarm waits for it, or for the callee that made it. So is one whose answer is lost with a callee that times out, or with a host that dies. That is the open case of the other entry: no answer, and no repeat.
 
-An alarm that got its key before the upgrade was over keeps it after such a failure, since nothing tells what an older host has done below that call. `AlarmsCalleeTest` does not cover that.
+An alarm that got its key before the upgrade was over keeps it after such a failure, since nothing tells what an older host has done below that call. `AlarmsCalleeTest` has an expected failure.

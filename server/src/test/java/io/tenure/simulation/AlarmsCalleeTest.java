@@ -10,6 +10,7 @@ import io.tenure.api.ObjectRef;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.Rejected;
 import io.tenure.wire.Call;
+import io.tenure.wire.Formats;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
@@ -253,6 +254,19 @@ class AlarmsCalleeTest {
     abortOnce("conflict, named");
 
     assertThat(countOf("card")).isOne();
+    assertThat(countOf("x")).isZero();
+  }
+
+  /** It should succeed. See journal/bugs/alarm-is-stuck-without-any-fault.md. */
+  @Test
+  void itGotItsKeyBeforeTheUpgrade_andANamedCallIsDeclined_theAlarmStartsAfresh_expectedToFail() {
+    bench.cluster.setFormat(Formats.SIXTH - 1, bench.cluster.network.nodes.values());
+    begin("declined");
+    bench.upgradeFrom(Formats.SIXTH - 1);
+    bench.world.runFor(10_000);
+    add("bank");
+    bench.world.runFor(200_000);
+
     assertThat(countOf("x")).isZero();
   }
 
