@@ -61,6 +61,22 @@ test("a reader's message has nothing else to wait for, and the timer runs after 
   expect(timers.resumePostponed()).toBe(false);
 });
 
+test("a reader's equal timers are postponed, and still run in their order", async () => {
+  const { timers, awaitAfter } = debouncing(true);
+  const order: number[] = [];
+  await awaitAfter(() => {
+    for (const n of [1, 2, 3]) {
+      timers.start(new Timer(timers, () => order.push(n), 1, false, "save"));
+    }
+  });
+
+  while (timers.resumePostponed()) {
+    await sleep(20);
+  }
+
+  expect(order).toEqual([1, 2, 3]);
+});
+
 test("a timer is postponed, and no module's timer hides that the turn waits for it", async () => {
   const { set, awaitAfter } = debouncing(true);
   const modules = setTimeout(() => {}, 60_000);

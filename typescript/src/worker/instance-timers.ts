@@ -207,9 +207,10 @@ export class InstanceTimers {
   /** The running turn has nothing else to wait for. Returns false if no timer was postponed. */
   resumePostponed(): boolean {
     // What it awaits was set after any timer that it has merely left behind.
-    const [timer] = [...this.#postponed]
+    const inOrder = [...this.#postponed]
       .filter((it) => this.#all.has(it))
-      .sort((one, other) => other.number - one.number);
+      .sort((one, other) => one.number - other.number);
+    const timer = inOrder.find((it) => it.isLike(inOrder.at(-1)!));
     if (timer) {
       disarm(timer);
       this.#postponed.delete(timer);
