@@ -104,6 +104,11 @@ final class Database implements AutoCloseable {
     }
   }
 
+  /** While it is so, a merge may have to keep rows that have been replaced or deleted. */
+  boolean hasFrozenView() {
+    return frozenViews.get() > 0;
+  }
+
   /** All of the buffer or none of it, with no write-ahead log. */
   void write(WriteBuffer buffer) {
     synchronized (expiring) {

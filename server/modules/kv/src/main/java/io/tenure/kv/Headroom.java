@@ -80,8 +80,13 @@ final class Headroom {
       work.stop();
     }
 
+    /** A survey cannot tell which of the dead rows a snapshot still holds. */
+    private long droppableBytes() {
+      return database.hasFrozenView() ? 0 : deadBytes;
+    }
+
     private long neededBytes() {
-      return roomToMerge(bytes - deadBytes);
+      return roomToMerge(bytes - droppableBytes());
     }
 
     /** The free space beyond what its merge should have. */
@@ -165,11 +170,11 @@ final class Headroom {
 
   private Optional<Account> chooseToMerge() {
     long slackBytes = accounts.stream().mapToLong(Account::slackBytes).min().orElse(0);
-    if (accounts.stream().mapToLong(it -> it.deadBytes).sum() < slackBytes) {
+    if (accounts.stream().mapToLong(Account::droppableBytes).sum() < slackBytes) {
       return Optional.empty();
     }
     return accounts.stream()
-        .filter(it -> it.isMuch(it.deadBytes) && it.slackBytes() >= LEAST_SLACK_BYTES)
+        .filter(it -> it.isMuch(it.droppableBytes()) && it.slackBytes() >= LEAST_SLACK_BYTES)
         .max(comparingDouble(it -> (double) it.deadBytes / it.bytes));
   }
 

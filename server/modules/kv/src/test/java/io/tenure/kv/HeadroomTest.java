@@ -89,6 +89,25 @@ class HeadroomTest {
   }
 
   @Test
+  void aSnapshotHoldsTheReplacedRows_theyAreMergedAwayOnlyAfterIt() {
+    open(SMALL_DISK_BYTES, Runnable::run);
+    for (int part = 0; part < RUNS_PER_COPY; part++) {
+      writeRun(part, 65_536);
+    }
+
+    try (FrozenRows _ = database.freeze()) {
+      for (int run = 0; run < 2 * RUNS_PER_COPY; run++) {
+        int part = run % RUNS_PER_COPY;
+        merger.pace(() -> writeRun(part, 65_536));
+      }
+      assertThat(database.merges()).isZero();
+    }
+    merger.look();
+
+    assertThat(database.lastingBytes()).isLessThan(3 * LIVE_BYTES / 2);
+  }
+
+  @Test
   void makingRoomIsSlow_writesWaitWhileThereIsStillRoom() {
     long diskBytes = 5 * LIVE_BYTES;
     var mayGoOn = new CompletableFuture<Void>();
