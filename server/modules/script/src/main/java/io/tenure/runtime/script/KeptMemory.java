@@ -13,7 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Limits what the processes of kept instances hold together, over all bundles, by ending the
- * largest. Any thread may use this.
+ * largest. Only the private memory that each has gained since it was idle counts. Any thread may
+ * use this.
  */
 final class KeptMemory {
   private static final Logger LOG = LoggerFactory.getLogger(KeptMemory.class);
@@ -24,17 +25,24 @@ final class KeptMemory {
 
   static final KeptMemory OF_THIS_HOST = new KeptMemory(Math.max(1L << 30, MACHINE_BYTES / 2));
 
+  private record Watched(Worker worker, long idleBytes) {
+    long grownBytes() {
+      return Math.max(0, worker.privateBytes() - idleBytes);
+    }
+  }
+
   private record Held(Worker worker, long bytes) {}
 
   private final long mostBytes;
-  private final List<Worker> workers = new ArrayList<>();
+  private final List<Watched> workers = new ArrayList<>();
 
   KeptMemory(long mostBytes) {
     this.mostBytes = mostBytes;
   }
 
+  /** To be called before the process has any instance. */
   synchronized void watch(Worker worker) {
-    workers.add(worker);
+    workers.add(new Watched(worker, worker.privateBytes()));
     if (workers.size() == 1) {
       checkLater();
     }
@@ -47,13 +55,13 @@ final class KeptMemory {
   }
 
   private synchronized void check() {
-    workers.removeIf(worker -> !worker.isUsable());
+    workers.removeIf(it -> !it.worker().isUsable());
     if (!workers.isEmpty()) {
       checkLater();
     }
     List<Held> smallestFirst =
         workers.stream()
-            .map(worker -> new Held(worker, worker.residentBytes()))
+            .map(it -> new Held(it.worker(), it.grownBytes()))
             .sorted(Comparator.comparingLong(Held::bytes))
             .toList();
     long bytes = 0;

@@ -24,6 +24,7 @@ final class Worker implements TurnThread.Deputy {
 
   private static final long NOT_ASKED = -1;
   private static final Pattern RESIDENT = Pattern.compile("VmRSS:\\s+(\\d+) kB");
+  private static final Pattern PRIVATE = Pattern.compile("RssAnon:\\s+(\\d+) kB");
   private static final Duration SLOW_CPU = Duration.ofMillis(120);
   private static final Duration SLOW_TIME = Duration.ofMillis(600);
 
@@ -157,8 +158,17 @@ final class Worker implements TurnThread.Deputy {
 
   /** The memory that the process holds. It is 0 where the system does not say. */
   long residentBytes() {
+    return bytesInStatus(RESIDENT);
+  }
+
+  /** The same without the pages of files, such as Node's code, which all processes share. */
+  long privateBytes() {
+    return bytesInStatus(PRIVATE);
+  }
+
+  private long bytesInStatus(Pattern line) {
     try {
-      Matcher found = RESIDENT.matcher(Files.readString(Path.of("/proc/" + pid() + "/status")));
+      Matcher found = line.matcher(Files.readString(Path.of("/proc/" + pid() + "/status")));
       return found.find() ? Long.parseLong(found.group(1)) << 10 : 0;
     } catch (IOException _) {
       return 0;
