@@ -1,10 +1,10 @@
-// Happens: values that take a third of each disk are overwritten or cleared while a backup runs. Old and new versions fit with room to spare, but every store starts an early merge that cannot drop the backup's versions, and that fills all three disks.
+// Happens: values leave half of each disk free. While a backup runs, two thirds are cleared and the others overwritten once. Each store starts an early merge that cannot drop the backup's versions, and runs out of space. The replicas fail and the backup starts again; a replica whose merge just fits can stay down for good.
 // Should: a merge starts only if there is room for what it must keep, so the writes and the backup go on, as on 0.4.0. With --control there is no backup.
-// It mounts three tmpfs of 720 MB in a mount namespace of its own.
+// It mounts three tmpfs of 700 MB in a mount namespace of its own.
 const fs = require('fs'), { execFileSync, spawnSync, spawn } = require('child_process'), { randomBytes } = require('crypto');
 if (!process.env.HAS_OWN_MOUNTS) process.exit(spawnSync('unshare', ['-m', ...process.argv], { stdio: 'inherit', env: { ...process.env, HAS_OWN_MOUNTS: '1' } }).status ?? 2);
 const { check, defect, control, tmp, children, say, sleep, until, together, Cluster, THREE_NODES, write, read, must, show } = require('../lib');
-const { TREE = '.', DISK_MB = 720, VALUES = 1200, CLEARED = 800, OVERWRITES = 400, RATE = 6, LOGS } = process.env, PER_SECOND = 32;
+const { TREE = '.', DISK_MB = 700, VALUES = 1200, CLEARED = 800, OVERWRITES = 400, RATE = 10, LOGS } = process.env, PER_SECOND = 32;
 
 check(async () => {
   const disks = [...'abc'].map(id => `${tmp}/${id}`);
