@@ -60,7 +60,8 @@ None of these loses a write or gives a wrong answer.
 | What you would see | What to do | Test |
 |---|---|---|
 | Far more clients than a host can serve call a method that calls many objects. [Almost none succeeds while that lasts](bugs/overload-of-calling-turns-serves-nobody.md) | Set `--max-rate-per-caller` | `CallingOverloadTest` |
-| Overwrites fill a disk that has little room, or fill it within seconds. No writer is refused, and a follower whose table waits still gathers log | Size the disks | None |
+| Tens of thousands of small turns wait for one object, and [fill the heap](bugs/small-waiting-turns-fill-the-heap.md) | Give hosts more heap | `CallingTurnsTest` |
+| Overwrites fill a disk that has little room, or fill it within seconds or while a snapshot is held. No writer is refused, and a follower whose table waits still gathers log | Size the disks | None |
 | At full size on overloaded machines, a frozen region's lead went to an overloaded store, and an object [took no write for 13.4 s](bugs/heirs-give-up-at-a-slow-leader.md). Only 5.6 s of that are mended, on an inferred cause | Leave [room](../docs/sizing.md) | None. It was seen on 97 machines |
 | A region is lost at peak. Its last objects are back after 7 to 8 s, and [after more than 10 s](../BENCHMARKS.md#this-release) if the survivors' machine also loses a tenth of its cores | Leave [room](../docs/sizing.md) | None. `./tenure bench peak-region-loss` shows it |
 | Sites restart together on a machine that is short of cores. Calls through them [waited 10 to 12 s](gateways.md#a-testers-runs), probably since their code is still cold | Restart sites a few at a time | The check from outside, with `--layout gateways` |
@@ -121,6 +122,7 @@ None of these loses a write or gives a wrong answer.
 | A large direct message or raw broadcast goes to a gateway [once for each lane behind it](gateways.md#a-testers-runs). Beyond 128 MiB in all, that gateway's rooms subscribe again, and their raw sockets close | Emit large data as an event | None |
 | A constructor's timer that writes [fails an async read](bugs/constructors-interval-fails-a-read.md) | Call another method first | `module-timers.test.ts` |
 | An unnamed call below an alarm gets no answer and is never repeated, so [the alarm keeps its keys](bugs/barred-callee-books-twice.md). This is new since 0.4.0 | Set it for another time, and return | `AlarmsCalleeTest` |
+| An alarm from before the upgrade [keeps its keys](bugs/alarm-is-stuck-without-any-fault.md) although its named call has failed, if that callee has made unnamed ones | Set it for another time, and return | `AlarmsCalleeTest` |
 | In the tldraw example, a tester's change to 22,000 records or more outlasted its turn, and was sent again until the room was quarantined. Nobody has tried to mend it | Change fewer at once | `kept/tldraw-change-of-many-records-quarantines-the-room` |
 | By arithmetic, `CoreProbe` takes a host's own flood for stolen time under a quota below 2/3 of a core, or from 1 to 4/3 | Give hosts whole cores | None |
 | A room with raw sockets or `sendTo` [stays at a late gateway](bugs/busy-room-stays-at-a-late-gateway.md) | Drain that gateway | `late-hosts/busy-room-stays-at-a-late-gateway` |
