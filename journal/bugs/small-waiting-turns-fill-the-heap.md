@@ -1,6 +1,6 @@
 # Very many small waiting turns fill the heap
 
-**Open.** A tester found it, with `limits/small-waiting-turns-fill-the-heap`. 40,000 objects each got a message whose turn called one object. Their host's heap of 256 MB filled, and an unrelated object took no write for over 20 s.
+**Open.** A tester had 40,000 objects each get a message whose turn called one object. Their host's heap of 256 MB stayed about 90% full, as under 0.4.0. Unrelated writes waited over 10 s only on crowded cores, where they did so without the calls too.
 
 **Cause.** The budget for turns that wait counts their arguments and answers, and not the turn itself.
 
