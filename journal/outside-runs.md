@@ -741,3 +741,8 @@ These had `--features deeds,rooms,imports,whispers --tokens 1 --rate 30 --object
 `spoil.js` caught all 52 ways of spoiling the third record. In the second it caught all but the one for listings, of which that run had none.
 
 While faults follow each other closely, nearly any `missed` frame has one within the 10 s before it. So a frame without a cause can show only in a calm stretch.
+
+## After the work at the limits
+
+`--pin --cores 2 --rate 1200 --faults known` at 3b36a0524 **kept every promise that it exercised,** with 689,874 requests. The longest owed wait was 5.4 s, and the longest of any kind 21.3 s, both in `all-killed:503`.
+It had ten cores of its own beside other work. The hypervisor took 0.1% of their time. The last fixes of alarms, of early merges and of kept instances' memory came after it.

@@ -77,6 +77,17 @@ test("a reader's equal timers are postponed, and still run in their order", asyn
   expect(order).toEqual([1, 2, 3]);
 });
 
+test("a reader's pause is as long as one that was left, and is not postponed", async () => {
+  const { timers, turn, ran, set, awaitAfter } = debouncing(true);
+  const resolve = "function () { [native code] }";
+  set(resolve);
+  timers.handOver(turn);
+
+  await awaitAfter(() => set(resolve));
+
+  expect(ran).toEqual([resolve]);
+});
+
 test("a timer is postponed, and no module's timer hides that the turn waits for it", async () => {
   const { set, awaitAfter } = debouncing(true);
   const modules = setTimeout(() => {}, 60_000);

@@ -45,7 +45,10 @@ export class Timer {
 
   /** Whether both wait equally long for the same code, as the timers of one debounce do. */
   isLike(other: Timer): boolean {
-    return this.delayMillis === other.delayMillis && String(this.code) === String(other.code);
+    const text = String(this.code);
+    // Every promise's `resolve` has this text, so it says nothing of what follows a pause.
+    const hasText = !text.endsWith("{ [native code] }");
+    return hasText && this.delayMillis === other.delayMillis && text === String(other.code);
   }
 
   ref(): this {
