@@ -4,17 +4,7 @@ This page says where the round stands, and what is left. [The changelog](../CHAN
 
 ## The checks
 
-- **The suite** passed on a fresh clone of bd6f1e2d, with 7,774 tests in 23 minutes. Only the journal has changed since. The run before it, beside other work, had four failures: a lint, [a test that needed a lucky seed](bugs/planted-epoch-bug-needed-a-lucky-seed.md), [a time-out in the bank storm](bugs/dropped-key-read-stops-a-chain.md), and a 503 in `SmallHeapTest`. That last one was not traced. It passed twice on cores of its own, and in the final run.
-- **72 of the 78 scripts** that 0.4.0's testers left exit with 0. Each ran once, 27 of them before the last fixes of readiness and of a site's guesses. `archive/restore-of-a-type-resets-unchanged-objects` ran as its copy here. `waits/restarted-host-is-swamped-beside-an-idle-standby` now has a wait of 2.8 s, where it had 21.
-- **[The stricter check from outside](outside-runs.md#the-stricter-check-after-the-work-on-speed)** kept every promise with `--faults known` at adae9137. The longest owed wait was 6.9 s, and the longest of any kind 22.4 s, after all nodes were killed.
-
-These six still show their bugs:
-
-| Script | What it showed |
-|---|---|
-| `limits/many-senders-to-one-receiver-hold-up-their-hosts` | An unrelated message waited 62 s, on four cores beside other scripts. The wait was not traced |
-| `limits/turn-that-takes-entries-one-by-one-is-quarantined`, `limits/queue-slows-with-every-entry-that-has-passed` | Their objects are quarantined |
-| `connect/kept-rooms-end-each-other-below-their-limits`, and the two of tldraw's photos | Sockets are closed again and again |
+- **[The stricter check from outside](outside-runs.md#after-the-work-at-the-limits)** kept every promise with `--faults known`.
 
 ## The speed
 
@@ -31,21 +21,29 @@ No tester lost an acknowledged write from a running cluster.
 
 | Testers of | New bugs | What became of them |
 |---|--:|---|
-| 0.4.0's core | 2 | Open: [answers end the caller's node](bugs/answers-to-calls-end-the-callers-node.md), and [an overload of calling turns](bugs/overload-of-calling-turns-serves-nobody.md) |
-| 0.4.0's clients and deploys | 11 | Nine are mended. Open: [a slow reader](bugs/steady-slow-reader-of-a-stream-is-cut-off.md), and [a client's clock](bugs/client-blames-its-clock-for-a-long-stream.md) |
+| 0.4.0's core | 2 | One is mended. Open: [an overload of calling turns](bugs/overload-of-calling-turns-serves-nobody.md) |
+| 0.4.0's clients and deploys | 11 | Mended |
 | 0.4.0's operator's tools | 7 | Mended |
 | The fixes of objects, rooms and deploys | 9 | Mended. The fixes had caused seven. The worst closed every editor of a Yjs room 5 s after any deletion |
 | The fixes of the history and erasure | 6 | Mended. The fixes had caused five. The worst wrote an archive in mid-upgrade that 0.4.0 could not read |
 | The fixes of storage, credentials and outages | 0 | Two sentences of the manual were wrong |
 | A record against the promises | 4 | Mended. One was that archive again |
 | The fixes of those fixes | 7 | Mended. The two of async timers have had no tester since |
-| The later fixes of SQL, alarms and deploys | 6 | Three are mended, and one partly. Two were of [a fix that was undone](bugs/overridden-initializer-is-believed.md), whose older bug is open again |
-| The later fixes of imports, erasure and restores | 10 | Seven are mended, one partly, and two are open |
-| The fixes of those 16 | 3 | Two went with that fix. The worse kept an upgraded cluster from serving at all. [One is open](bugs/long-merge-step-counts-as-a-change.md) |
-| The quicker failover | 2 | One, which the work had caused, is mended. [The other](bugs/stop-just-after-7-s-of-a-loss-strands-shards.md) is open, and 0.4.0 has it too |
-| Gateways, late hosts and readiness | 5 | Three are mended. Open: [equally late hosts](bugs/equally-late-hosts-give-all-objects-to-one.md), and [a busy room](bugs/busy-room-stays-at-a-late-gateway.md). No tester has tried these last four fixes, nor those of [the turn that starts over](bugs/turn-that-starts-over-never-fits.md) and [the dropped read of a key](bugs/dropped-key-read-stops-a-chain.md) |
+| The later fixes of SQL, alarms, deploys, imports, erasure and restores, and the fixes of those | 19 | Mended, but for some cases of [an overridden initializer](bugs/overridden-initializer-is-believed.md) and of edited values |
+| The quicker failover, gateways, late hosts and readiness | 7 | Mended, but [some rooms stay at a late gateway](bugs/busy-room-stays-at-a-late-gateway.md) |
+| The core at its limits | 3 | Mended. The worst kept a dead host's objects down while its shard's leader kept pausing |
+| Clients, connectors and objects' code | 5 | Mended. The worst [saved a refused call](bugs/refused-turn-goes-on-in-the-next.md). Three of its leads were bugs too |
+| The operator's tools, and the upgrade from 0.4.0 | 4 | All came with a jurisdiction's declaration. Three are mended, and [one only for readers who look for it](bugs/late-feed-deletes-living-objects.md) |
+| A second record against the promises | 3 | Mended. The worst charged a card twice after a crash |
+| The fixes of calls and messages at the limits | 7 | Six came of the fixes. Three of those went with [a limit that was removed](bugs/overload-of-calling-turns-serves-nobody.md), and two with [a rule that was replaced](bugs/barred-callee-books-twice.md) |
+| The fixes of reads, timers and kept memory | 6 | Four are mended, one partly, and tldraw's very large change is open |
+| The fixes of deploys, imports and erasure | 7 | Five are mended. The worst again kept an upgraded cluster from serving. Two are cases that a deploy still misses |
+| The fixes of those fixes | 6 | All came of the fixes, and are mended |
+| The last fixes | 2 | Both in a reader's timers. One came of the fix and is mended, with no tester since. [The other](bugs/readers-slow-message-drops-a-debounced-edit.md#what-is-open) is open, and 0.4.0 has it too |
 
-The record had five runs on four regions, two of them across the rolling upgrade, with 119,000 attempts and 40 faults. It did not judge the limits on time, since its cores were full, nor sites, TLS, clocks, disks' faults, imports or whole restores.
+The second record had twelve runs with about 185,000 acknowledged writes, with sites, TLS between nodes, stepped clocks, disks' faults and short pauses. Its cores were shared, so it says little about waits. It had no loss of power, lossy link, flood or HTTPS.
+
+The first had five runs on four regions, two of them across the rolling upgrade, with 119,000 attempts and 40 faults. It did not judge the limits on time, since its cores were full, nor sites, TLS, clocks, disks' faults, imports or whole restores.
 
 ## Decisions with a cost
 
@@ -56,27 +54,34 @@ The record had five runs on four regions, two of them across the rolling upgrade
 - One kind of unedited export of 0.4.0 [is refused](values-as-json.md), since it cannot be told from an edited one.
 - [An alarm keeps its named calls' keys](named-calls.md#an-alarm-that-throws) after a throw. That keeps the promise of once, but breaks a program that followed 0.4.0's sentence to the contrary, and refunds before it throws.
 - [Sites and gateways wait less](one-wait-for-company.md), for three quarters more packets at a gateway, and up to a fifth more CPU in all.
+- [An alarm saves each independent call before it leaves](bugs/barred-callee-books-twice.md), at one commit each. A call that gets no answer can leave an alarm stuck that 0.4.0 would have started afresh. That is a new bug, and was taken for the lesser one, since the old one charged twice.
+- [Senders to one receiver wait in line.](bugs/many-senders-hold-up-their-hosts.md) If their host dies meanwhile, their messages go on within 30 s, and not 3.
+- [A jurisdiction's objects are unpacked in memory](bugs/restore-unpacks-a-jurisdictions-objects.md). A large restore or import then needs `--unpack-in`, and single objects need the cluster's place too. Both break commands that worked under 0.4.0.
+- A handler's 407 reaches a plain `fetch` as 403 with a header, where it was a network error.
+- A reader's timer is [postponed if it looks like a writer's](bugs/readers-slow-message-drops-a-debounced-edit.md). That compares the text of callbacks, which is a guess, and it brought three bugs of its own. It should be replaced.
+- What these fixes cost at `peak` has not been measured.
 
 ## What is left
 
-**Wrong answers.** [The first table of the open bugs](open-bugs.md#lost-data-and-wrong-answers) has them. Nobody has yet tried to mend a callee's kept answer, the unpacking of a jurisdiction's objects, the retries of old formats, or the call that runs after its 504. A tester also saw an alarm's unnamed callee repeat its own named call after each throw.
+**Wrong answers.** [The first table of the open bugs](open-bugs.md#lost-data-and-wrong-answers) has them. These have a fix left to try: a reader's timer, a copy that is behind at a declaration, the cases of an added member that a deploy misses, the answers that are kept when a caller's host dies, and calls between objects that have no recorded shape.
 
 **Outages.**
 
-- A store with short pauses [keeps the shards that it leads](lateness.md), and at full size that is the tail. An edge in a process of its own still turns ready after 8 s, however cold it is. `SlowStart` and `TurnDelays` still stand beside the measured lateness.
-- The limits have not been worked on: many senders to one receiver, reads behind removed entries, kept rooms that end each other, and tldraw's photos.
-- The stricter check from outside has run only with `--faults known`.
+- An overload of calling turns serves nobody. A limit that went by time-outs refused sound loads in five ways, and was removed.
+- A store with short pauses [keeps the shards that it leads](lateness.md), and a lost region's lead can go to an overloaded store. An edge in a process of its own still turns ready after 8 s, however cold it is. `SlowStart` and `TurnDelays` still stand beside the measured lateness.
+- Overwrites can still fill a tight disk, since no writer is refused.
+- These waits have not been traced: alarms that were up to 59 s late in [a run with features](outside-runs.md#the-run-with-operators-with-its-features), writes that timed out for 25 s while a node started cold, and reads of a flooded receiver that went unanswered for 30 to 120 s. All were on crowded cores.
 
-**Crashes.** Object code that ends hosts, a suite for HTTP/2's conformance, and a fuzzer's run on the log's decoders. Five older scripts still do not set up, and nor do `repeat-is-denied-by-another-jar` and `shape-change-erases-data`.
+**Crashes.** Object code still [ends one host after another](holding-back.md#what-is-open).
+
+**Not tried by any tester:** shards of several GB, a flood together with a failover, rooms of over 18,000 sockets, React under faults, and refills on tight disks. Testers only read the new searches for alarms, the count of a lost leader's silence, and the rule for connections that ignore `Retry-After`.
 
 **Tests.**
 
 - Several open bugs have no test that is expected to fail. The open bugs say "None" for them. Others have only a script.
-- Some new tests were not seen to fail without their change: the first Java tests of Yjs rooms and of recorded migrations, `RenewedIdSecretTest`, `PurgeProgressTest`, `OldCursorTest`, and most of `ArchivePlannerTest` and of the snapshots of fields.
-- A second reader compared every changed test with 0.4.0's, and found four that had become weaker. They are as strict again. Another checked the later fixes of two harnesses: [nginx's port](bugs/two-nginx-tests-share-a-port.md) and [a simulated socket](bugs/simulated-socket-outlives-its-loop.md).
-- The stricter gate for `vouch` has passed 143 seeds of `schedules --rounds vouching`. It should have a few hundred.
-- The changes for speed have passed the schedules only with the suite's seeds and about 28 more. [A standby's opening](what-a-takeover-costs.md) counts as a renewal, which was argued from the existing models and has none of its own.
-- `BankStormTest` has 40 calm seeds, and about one in a hundred shows [an open time-out](bugs/call-between-busy-objects-times-out.md). So any change of simulated timing fails it about one time in three.
-- Two second readers found ten tests or checks that the work on speed and its fixes had made weaker or wrong. They have been changed as those readers asked, except that the warning about a starved host stays removed.
-
-The version is still 0.4.0.
+- Many new tests were not seen to fail without their change, above all those that were expected failures before. The fix for an erasure that waits for a declaration has only its script.
+- The changes to an alarm's keys have no model. Nor has [a standby's opening](what-a-takeover-costs.md) as a renewal.
+- Torture still accepts any `missed` frame. The run with operators demands and explains them.
+- The stricter gate for `vouch` has passed 143 seeds of `schedules --rounds vouching`. It should have a few hundred. The schedules' narrower excuse has passed only the suite's seeds and one more.
+- `BankStormTest` has 40 calm seeds, and about one in 150 shows [an open time-out](bugs/call-between-busy-objects-times-out.md). So any change of simulated timing fails it about one time in four.
+- `SmallHeapTest` once failed beside other work, and was not traced.

@@ -21,14 +21,14 @@ public final class OverloadDetector {
   /** A queue within both of these is never overloaded, since its clients would rather wait. */
   public static final int BURST_CALLS = 2500;
 
-  private static final long BURST_NANOS = Duration.ofMillis(2500).toNanos();
+  public static final long BURST_NANOS = Duration.ofMillis(2500).toNanos();
 
   private static final long SLICE_NANOS = Duration.ofMillis(100).toNanos();
 
   private static final double ENOUGH_EVIDENCE = 4;
 
   /** A queue is draining if it shrinks by at least one call for every four that it serves. */
-  private static final double LEAST_DRAIN = 0.25;
+  public static final double LEAST_DRAIN = 0.25;
 
   /** Overload ends once the delay has been under half of the target for this long. */
   private static final long CALM_NANOS = Duration.ofSeconds(1).toNanos();
@@ -94,7 +94,7 @@ public final class OverloadDetector {
     return evidence >= ENOUGH_EVIDENCE / 2;
   }
 
-  /** For a queue that is too long to be served within its deadlines, however well it drains. */
+  /** For a queue that is too long for its deadlines, or that stands although its slices drain. */
   public void declareOverloaded(long nowNanos) {
     isOverloaded = true;
     lastCrowdedNanos = nowNanos;

@@ -22,6 +22,7 @@ public class MemoryState implements TurnState {
   final List<Outgoing> outbox = new ArrayList<>();
   private final Set<ByteString> fetched = new HashSet<>();
   int fetches;
+  private boolean wasDeleted;
 
   MemoryState copy() {
     var copy = new MemoryState();
@@ -76,6 +77,12 @@ public class MemoryState implements TurnState {
   @Override
   public void deleteObject() {
     entries.clear();
+    wasDeleted = true;
+  }
+
+  @Override
+  public boolean leavesObjectDeleted() {
+    return wasDeleted && entries.isEmpty();
   }
 
   @Override

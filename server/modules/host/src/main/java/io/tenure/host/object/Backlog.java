@@ -47,6 +47,11 @@ final class Backlog {
   /** How many more samples the latest cheap turn speaks for, which are its own and the next. */
   private int cheapSamplesLeft;
 
+  /** A pass serves as many calls as were waiting at its start. It is 0 unless the queue is long. */
+  private int waitingAtPassStart;
+
+  private int servedInPass;
+
   Backlog(int waiting, long nowNanos) {
     detector = new OverloadDetector(TARGET, waiting, nowNanos);
     lastServedNanos = nowNanos;
@@ -66,6 +71,7 @@ final class Backlog {
       long nowNanos) {
     detector.served();
     sampledCalls++;
+    servedInPass++;
     sampledNanos += Math.min(nowNanos - lastServedNanos, nowNanos - queuedNanos);
     sampledTurnNanos += turnNanos;
     sampledCodeNanos += codeNanos;
@@ -96,11 +102,26 @@ final class Backlog {
           && stillWaiting * quickestTurnNanos > HOPELESS_NANOS) {
         detector.declareOverloaded(nowNanos);
       }
+      endPassIfDue(stillWaiting, willSpeedUp, nowNanos);
       sampledCalls = 0;
       sampledNanos = 0;
       sampledTurnNanos = 0;
       sampledCodeNanos = 0;
       sampleStartNanos = nowNanos;
+    }
+  }
+
+  /** A queue that refills in bursts shrinks in most samples, so only a whole pass shows it. */
+  private void endPassIfDue(int stillWaiting, boolean willSpeedUp, long nowNanos) {
+    if (willSpeedUp || delayNanos(stillWaiting) <= OverloadDetector.BURST_NANOS) {
+      waitingAtPassStart = 0;
+    } else if (servedInPass >= waitingAtPassStart) {
+      int drained = waitingAtPassStart - stillWaiting;
+      if (waitingAtPassStart > 0 && drained < OverloadDetector.LEAST_DRAIN * servedInPass) {
+        detector.declareOverloaded(nowNanos);
+      }
+      waitingAtPassStart = stillWaiting;
+      servedInPass = 0;
     }
   }
 

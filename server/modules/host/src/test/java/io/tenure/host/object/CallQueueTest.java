@@ -53,6 +53,20 @@ class CallQueueTest {
     assertThat(queue.pressure()).isZero();
   }
 
+  /** Each burst comes when the last has been served, so most of the time the queue is shrinking. */
+  @Test
+  void sixSocketsKeepSixSecondsOfCallsWaiting_theExcessIsRefused() {
+    arrive(300);
+    for (int burst = 0; burst < 12 && millisBeforeRefusal.isEmpty(); burst++) {
+      for (int turn = 0; turn < 50 && !queue.isEmpty(); turn++) {
+        serve(20);
+      }
+      arrive(50);
+    }
+
+    assertThat(millisBeforeRefusal).isNotEmpty();
+  }
+
   @Test
   void aThousandClientsEachWaitForAQuickObject_noneIsEverRefused() {
     arrive(1000);
