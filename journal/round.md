@@ -7,7 +7,7 @@ This page says where the round stands, and what is left. [The changelog](../CHAN
 - **The suite** passed on a fresh clone of 5c191a9d, with 7,929 tests in 22 minutes. Only the journal has changed since. Earlier runs had failed for [a power cut after a pause](bugs/power-cut-after-a-pause-loses-nothing.md), for [a queue that never counted as overloaded](bugs/queue-that-refills-in-bursts-is-never-overloaded.md), and for a test's stand-in that lacked a new method. A run beside much other work was stopped. It had failed `RollingRestartTest`, `ErasureTest` and torture's floods, which were not traced, and pass on a quiet machine.
 - **[The stricter check from outside](outside-runs.md#after-the-work-at-the-limits)** kept every promise with `--faults known`, before the last five fixes. The longest owed wait was 5.4 s, and the longest of any kind 21.3 s, after all nodes were killed and one stayed down for 9.5 s. Its other three commands have not run.
 - **`checks/upgrade.js`** passed as a rolling upgrade from 0.4.0, before the last fixes of alarms, deploys and imports.
-- **The 78 scripts** that 0.4.0's testers left: see below.
+- **All 78 scripts** that 0.4.0's testers left exit with 0 on that commit. Each ran once, and `archive/restore-of-a-type-resets-unchanged-objects` as its copy here. Beside 100,000 senders, an unrelated message now waits 2.2 s, where it waited 62.
 - **172 of the 537 older scripts** that need no earlier release or further program have run, those about calls, keys, storage, SQL and values first. 159 exited with 0. Two show known issues, and one needs a later Node. Ten were stale, and have been mended or, in one case, deleted. No second reader has read those changes. `turn-with-many-small-writes-ends-a-tenancy` still does not set up on shared cores.
 - **The fuzzer** found nothing in [the log's decoders](node-log.md), and **`h2spec`** passes [139 of 147 cases](http2.md).
 
@@ -79,7 +79,7 @@ The first had five runs on four regions, two of them across the rolling upgrade,
 
 **Crashes.** Object code still [ends one host after another](holding-back.md#what-is-open).
 
-**Not tried by any tester:** shards of several GB, a flood together with a failover, rooms of over 18,000 sockets, React under faults, and refills on tight disks. Testers only read the new searches for alarms, the count of a lost leader's silence, and the rule for connections that ignore `Retry-After`.
+**Not tried by any tester:** shards of several GB, a flood together with a failover, rooms of over 18,000 sockets, React under faults, and refills on tight disks. No tester has tried the last two fixes, of a reader's pause and of a queue that refills in bursts, nor the limits on early merges and kept memory as they now are. Testers only read the new searches for alarms, the count of a lost leader's silence, and the rule for connections that ignore `Retry-After`.
 
 **Tests.**
 
